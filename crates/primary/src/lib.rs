@@ -238,6 +238,10 @@ impl Database for Primary {
         Ok(self.node.store.history().tip(lsn).term.map(|term| term.id))
     }
 
+    fn check_has_used(&self, lsn: Lsn) -> SqlResult<()> {
+        self.node.store.history().check_has_used(lsn)
+    }
+
     async fn durable(&self, lsn: Lsn) -> SqlResult<()> {
         Ok(self.node.durable.reached(lsn).await?)
     }

@@ -3,7 +3,7 @@
 //!
 //! It then leaves so many positions unused that none is given out twice. Or a replica that is ahead, and has not heard
 //! of the fork, would take itself to have the new commits. Two restores of one history know nothing of each other, so
-//! the clock keeps them apart: it moves the place where they go on faster than any log grows. Where the later one goes
+//! the clock keeps them apart: it moves the place where they go on faster than any log grows. Chance adds to that. Where the later one goes
 //! on from an earlier place all the same, the other has [leapt over](freshet_types::History::has_leapt_over) that.
 //! A voter that a follower of another restore has stopped needs no clock: it goes on beyond that follower.
 
@@ -29,6 +29,10 @@ const CLOCK_ORIGIN: Timestamp = Timestamp(1_767_225_600_000_000);
 const POSITIONS_PER_MICROSECOND: u64 = 1 << 10;
 /// Over a century. A clock that is further ahead would leave no positions to use.
 const CLOCK_MICROS_MAX: u64 = 1 << 52;
+/// A restore goes up to this much further at random, so that two whose clocks agree do not go on from one
+/// place. It is what the clock adds in a second. More would put a later restore before an earlier one,
+/// whose followers would then stop it.
+const SCATTER: u64 = 1 << 30;
 /// Nor may a follower's word use them up.
 const GIVEN_OUT_MAX: Lsn = Lsn(3 << 61);
 
@@ -126,7 +130,7 @@ async fn begin_first_term(env: &Env, options: &PrimaryOptions, given_out: Lsn) -
     let primary = Primary::start(env, PrimaryOptions { is_restoring: true, ..options.clone() }).await?;
     let (snapshot, before) = (primary.store().snapshot(), primary.store().applied());
     let from = given_out.max(before);
-    primary.skip_positions(from - before + leap(from, env.clock.now()));
+    primary.skip_positions(from - before + leap(from, env.clock.now()) + env.random.next_u64() % SCATTER);
     primary.finish_commits().await;
     let has_skipped = primary.store().applied() - before > RESTORE_GAP;
     primary.stop().await;

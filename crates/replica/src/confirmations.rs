@@ -17,23 +17,35 @@ use tokio::time::{Instant, sleep_until};
 /// Each question takes a new connection to every node on its way.
 const QUESTION_GAP_MIN: Duration = Duration::from_millis(20);
 
+/// What has come of one question.
+#[derive(Clone, Default)]
+pub(crate) enum Confirmation {
+    /// The source is in the history of a replica that shows this position.
+    From(Tip),
+    /// Another question may get an answer.
+    #[default]
+    Missing,
+    /// None can, for this reason.
+    Impossible(String),
+}
+
 #[derive(Default)]
 pub(crate) struct Confirmations {
-    /// When the last question to end was asked, and its answer if it got one.
-    last: watch::Sender<(Option<Instant>, Option<Tip>)>,
+    /// When the last question to end was asked, and what came of it.
+    last: watch::Sender<(Option<Instant>, Confirmation)>,
     wanted: Notify,
 }
 
 impl Confirmations {
     /// The answer to a question that was asked after this call.
-    pub async fn next(&self) -> Option<Tip> {
+    pub async fn next(&self) -> Confirmation {
         let (began, mut last) = (Instant::now(), self.last.subscribe());
         self.wanted.notify_one();
-        last.wait_for(|&(asked, _)| asked >= Some(began)).await.ok()?.1
+        last.wait_for(|&(asked, _)| asked >= Some(began)).await.map(|last| last.1.clone()).unwrap_or_default()
     }
 
     /// Asks whenever a session wants an answer.
-    pub async fn serve<A: Future<Output = Option<Tip>>>(&self, ask: impl Fn() -> A) -> Infallible {
+    pub async fn serve<A: Future<Output = Confirmation>>(&self, ask: impl Fn() -> A) -> Infallible {
         loop {
             self.wanted.notified().await;
             let asked = Instant::now();

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_net::peer::{Reach, WhileBehind};
+use freshet_net::peer::{Broken, Reach, WhileBehind};
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View, check_undoubted};
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Timestamp, Tip};
 use tokio::time::{Instant, sleep};
 
+use crate::confirmations::Confirmation;
 use crate::node::{Node, Parts};
 use crate::upstreams::{HOPS_MAX, ask_position};
 
@@ -52,10 +53,16 @@ impl Reads {
     }
 
     /// Asks from which position the log is of the source's present history.
-    pub async fn ask_history(&self) -> Option<Tip> {
-        let database = (*self.0.database.lock())?;
-        let tip = self.when_ready(Store::tip).ok()?;
-        ask_position(&self.0, database, tip, HOPS_MAX, Reach::History, WhileBehind::GiveUp).await.ok()
+    pub async fn ask_history(&self) -> Confirmation {
+        let database = *self.0.database.lock();
+        let Some((database, tip)) = database.zip(self.when_ready(Store::tip).ok()) else {
+            return Confirmation::Missing;
+        };
+        match ask_position(&self.0, database, tip, HOPS_MAX, Reach::History, WhileBehind::GiveUp).await {
+            Ok(position) => Confirmation::From(position),
+            Err(Broken::TooOld(why)) if self.0.source_history.is_behind_postgres() => Confirmation::Impossible(why),
+            Err(_) => Confirmation::Missing,
+        }
     }
 
     fn shows(&self, position: Tip) -> bool {
@@ -166,9 +173,19 @@ impl Database for Reads {
                 return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "a kept copy has no source to confirm a wait"));
             }
             self.check_silence(silence_max)?;
-            let Some(position) = self.0.confirmations.next().await else {
-                sleep(REPLAY_WAIT_MAX).await;
-                continue;
+            let position = match self.0.confirmations.next().await {
+                Confirmation::From(position) => position,
+                Confirmation::Missing => {
+                    sleep(REPLAY_WAIT_MAX).await;
+                    continue;
+                }
+                Confirmation::Impossible(why) => {
+                    let message = format!("nobody can confirm a wait for an LSN: {why}");
+                    return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(
+                        "Add the primary to the hosts in --source. With max_source_silence = 0 a wait asks nobody, \
+                         and may pass too soon after a restore.",
+                    ));
+                }
             };
             self.await_log_position(position.lsn).await;
             if self.shows(position) {

@@ -59,7 +59,7 @@ impl Target {
         }
     }
 
-    /// Returns once a replica shows every commit up to the target.
+    /// Returns once a replica shows every commit up to the target. Any node fails for one of another history.
     async fn reach(self, database: &dyn Database) -> SqlResult<()> {
         match self {
             Target::Bare(lsn) => {
@@ -69,9 +69,8 @@ impl Target {
                 database.await_late_commits(database.record_end_before(lsn)).await;
                 database.check_has_used(lsn)
             }
-            Target::InHistory { .. } if !database.is_replica() => Ok(()),
             Target::InHistory { lsn, term } => {
-                while self.progress(database)? < lsn {
+                while database.is_replica() && self.progress(database)? < lsn {
                     database.await_log_position(lsn).await;
                 }
                 if database.term_at(lsn)? == Some(term) { Ok(()) } else { Err(of_another_history(self)) }

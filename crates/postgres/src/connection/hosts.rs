@@ -13,7 +13,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_net::sql_client::{Server, Target};
@@ -25,7 +24,7 @@ use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Connection, check_pin, wal};
+use super::{Connection, wal};
 use crate::{Interruption, Result, Seen, Source};
 
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,8 +33,6 @@ pub(super) const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(12);
 /// Once a primary of the latest timeline that is known has answered, the other hosts have this long to show that they have replaced it.
 const GRACE: Duration = Duration::from_millis(300);
 pub(super) const WATCH_PERIOD: Duration = Duration::from_millis(250);
-/// Each look takes a login.
-const MOVE_WATCH_PERIOD: Duration = Duration::from_secs(1);
 
 /// A restart forgets a timeline that has only been seen.
 pub(crate) const WAY_BACK: &str = "to follow it all the same, restart the decoder, and if that is not enough, \
@@ -134,6 +131,14 @@ pub(crate) async fn are_all_standbys(source: &Source) -> bool {
     !join_all(source.server.hosts().into_iter().map(is_standby)).await.contains(&false)
 }
 
+/// As [`are_all_standbys`] for the hosts beside a followed standby, by their last answers alone.
+pub(crate) fn names_no_primary(source: &Source) -> bool {
+    let followed = source.seen.session_host.lock().clone();
+    let standbys = source.seen.standbys.lock();
+    let mut hosts = source.server.hosts().into_iter().map(|host| host.to_string());
+    hosts.all(|host| followed.as_ref() == Some(&host) || standbys.get(&host) == Some(&true))
+}
+
 /// Has `whereabouts` say which other hosts are standbys, so that a restart does not forget that. What they said before
 /// counts for a host that has been silent since, unless there has been a promotion.
 pub(crate) fn remember_standbys(source: &Source, whereabouts: &mut Whereabouts, timeline: u32) {
@@ -187,6 +192,13 @@ pub(crate) async fn check_has_taken_over(source: &Source, timeline: u32) -> Resu
 /// For the few things that must be written, when a standby is followed.
 pub(crate) async fn connect_to_primary(server: &Server) -> Result<Connection> {
     Ok(find_primary(&server.hosts(), "", &Seen::default()).await?.1)
+}
+
+/// The host that [`connect_to_primary`] would reach.
+pub(crate) async fn the_primary(server: &Server) -> Result<Server> {
+    let (primary, sql) = find_primary(&server.hosts(), "", &Seen::default()).await?;
+    sql.close().await;
+    Ok(primary)
 }
 
 /// While one host keeps us waiting, those that have answered are asked again, since one of them may be promoted.
@@ -256,18 +268,4 @@ async fn find_standby(hosts: &[Server], slot: &str, seen: &Seen) -> Result<Serve
 fn none_fits(summary: &str, mut reasons: Vec<String>) -> Interruption {
     reasons.sort();
     Interruption::Reconnect(format!("{summary} ({})", reasons.join("; ")))
-}
-
-/// Ends once the address of a pinned server leads to another. A login that fails says nothing.
-pub(crate) async fn watch_for_move(server: &Server) -> Result<Infallible> {
-    let address = server.hosts().into_iter().find(|host| host.is_same_host(server)).expect("it is one of its URL's");
-    loop {
-        sleep(MOVE_WATCH_PERIOD).await;
-        if let Ok(mut sql) = within(SLOW_LOGIN_TIMEOUT, Connection::for_sql(&address)).await
-            && let Ok(start) = within(ANSWER_TIMEOUT, sql.server_start()).await
-        {
-            check_pin(server, &start)?;
-            sql.close().await;
-        }
-    }
 }

@@ -69,7 +69,12 @@ pub(crate) async fn judge(
 
 /// Moves the stream back if the server, which has proved its history, lacks some of the WAL that the
 /// stream has passed. A standby that is promoted beside an open job usually does.
-pub(crate) async fn step_back_if_short(slot: &mut Slot<'_>, log: &mut Sequencer, position: SourcePosition, confirmed: Lsn) -> Result<()> {
+pub(crate) async fn step_back_if_short(
+    slot: &mut Slot<'_>,
+    log: &mut Sequencer,
+    position: SourcePosition,
+    confirmed: Lsn,
+) -> Result<()> {
     let sql = &mut slot.connection;
     if in_time(shared_wal(sql, slot.timeline, position.timeline)).await? >= Some(position.passed) {
         return Ok(());

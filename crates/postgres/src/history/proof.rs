@@ -117,7 +117,10 @@ impl<'a> Inquiry<'a> {
         let is_same_run = findings.server_start == lineage.server_start;
         // Only a machine that is put back with its memory loses WAL and keeps its start and timeline.
         let is_put_back = is_same_run && findings.timeline == position.timeline && self.lacks_passed_wal();
-        if findings.landmark == Some(false) || findings.shared_wal < Some(lineage.shown_through(*position)) || is_put_back {
+        if findings.landmark == Some(false)
+            || findings.shared_wal < Some(lineage.shown_through(*position))
+            || is_put_back
+        {
             return Some(Verdict::Broken(Loss::Commits));
         }
         // Releases up to format 9 stored a place that some servers give wrongly, beyond their WAL.
@@ -160,7 +163,8 @@ mod tests {
 
     impl Server {
         fn judge(&self, lineage: &Lineage, commit: CommitRecord) -> Verdict {
-            let [is_recycled, has_forgotten, is_promoted, has_slot, is_short] = [1, 2, 4, 8, 16].map(|bit| self.traits & bit != 0);
+            let [is_recycled, has_forgotten, is_promoted, has_slot, is_short] =
+                [1, 2, 4, 8, 16].map(|bit| self.traits & bit != 0);
             let has = |landmark: &Landmark| (!has_forgotten).then_some(landmark.lsn <= self.kept);
             let read = |it: CommitRecord| if it.end <= self.kept { Sighting::Found } else { Sighting::Replaced };
             let look = |commit| Some(if is_recycled { Sighting::Recycled } else { read(commit) });

@@ -39,7 +39,8 @@ impl Released {
             self.catalog = catalog;
         }
         // A session's first frame may step back, to where a failover has cut the WAL short.
-        (self.since, self.catalog_since) = (self.since.min(source_position.passed), self.catalog_since.min(source_position.passed));
+        (self.since, self.catalog_since) =
+            (self.since.min(source_position.passed), self.catalog_since.min(source_position.passed));
         (self.passed, self.end) = (source_position.passed, frame.end);
         self.commits.extend(committed);
         let excess = self.commits.len().saturating_sub(COMMITS_KEPT_MAX);

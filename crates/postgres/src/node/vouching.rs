@@ -5,6 +5,8 @@
 //! | has a session that has proved the history, and copies or streams | that session's probes, at no cost |
 //! | stands by | passing on what its partner reports |
 //! | has no fresher vouch: its disk is full, the source is unfit, sessions fail | a login of its own |
+//!
+//! Behind a standby it does neither while [that one's primary](standbys_primary) is in doubt.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -16,7 +18,9 @@ use freshet_types::{Lsn, Tip};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
+use crate::connection::hosts;
 use crate::session::has_all_shown;
+use crate::session::standbys_primary::{self, Standing};
 use crate::walsender::standby_lag::StandbyLag;
 
 /// How often a session's probes are turned into a vouch.
@@ -25,13 +29,15 @@ const PROBED_PERIOD: Duration = Duration::from_millis(200);
 /// time to do without, since a look may take the only sender that is free.
 const LOOK_AFTER: Duration = Duration::from_secs(3);
 const LOOK_TIMEOUT: Duration = Duration::from_secs(30);
+/// Between two looks at whether a followed standby still replays its primary's WAL.
+const FOLLOWING_PERIOD: Duration = Duration::from_secs(1);
 /// A replica that has yet to receive more sessions than this is not vouched for.
 const TERMS_MAX: usize = 32;
 
 impl Node {
     /// Keeps the decoder's vouch young for as long as the source has all of `stream`.
     pub(super) async fn keep_vouching(&self, stream: &Stream) -> Infallible {
-        tokio::join!(self.vouch_by_probes(stream), self.vouch_by_logins(stream)).0
+        tokio::join!(self.vouch_by_probes(stream), self.vouch_by_logins(stream), self.watch_the_standbys_primary()).0
     }
 
     /// The vouch for a progress report. Terms from before a loss of commits are left out.
@@ -47,6 +53,8 @@ impl Node {
     ///
     /// On a server that has restarted, that is where the session first caught up, and not where it began. A restore
     /// may lose no commit, and yet put new ones where the stream had passed already.
+    ///
+    /// [`Broken::TooOld`] says that nobody can ever be asked, so that the wait should fail at once.
     pub(super) async fn confirm_history(&self) -> Result<Tip, Broken> {
         let position = self.status.first_current.lock().ok_or_else(Broken::behind_the_source)?;
         let (asked, mut standby) = (Instant::now(), self.status.slot.standby_lag.subscribe());
@@ -54,11 +62,15 @@ impl Node {
             // A promotion ends the session, and so the probes.
             self.status.promotions.rule_out().await;
             self.status.slot.confirm_held().await;
-            // A standby runs on when its primary is restored.
+            // A standby runs on when its primary is restored, so only that can confirm anything.
+            if standby.borrow().is_some() && hosts::names_no_primary(&self.source) {
+                return Err(Broken::TooOld("the source is a standby, and the decoder's URL names no primary".into()));
+            }
             let is_followed = |lag: StandbyLag| lag.followed_at >= Some(asked);
             let _ = standby.wait_for(|lag| lag.is_none_or(is_followed)).await;
+            Ok(())
         };
-        let is_held = timeout(STALE_AFTER, confirming).await.is_ok();
+        let is_held = timeout(STALE_AFTER, confirming).await.ok().transpose()?.is_some();
         let is_same_session = *self.status.first_current.lock() == Some(position);
         if is_held && is_same_session { Ok(position) } else { Err(Broken::behind_the_source()) }
     }
@@ -73,7 +85,8 @@ impl Node {
                 sleep(PROBED_PERIOD).await;
             }
             let tip = stream.tip();
-            if is_current() && tip.term.is_some_and(|term| Some(term.id) == proved_term) {
+            let is_sound = *self.status.primary.borrow() == Standing::Sound;
+            if is_current() && is_sound && tip.term.is_some_and(|term| Some(term.id) == proved_term) {
                 // Whatever else the session sends, it has read from the server that was probed.
                 self.vouch_for(stream, Tip { lsn: Lsn::MAX, ..tip }, asked);
             }
@@ -87,8 +100,30 @@ impl Node {
             let is_due = self.vouch.age(clock).is_none_or(|age| age >= LOOK_AFTER);
             let Some(shown) = self.shown.lock().clone().filter(|_| is_due) else { continue };
             let asked = clock.moment();
-            if timeout(LOOK_TIMEOUT, has_all_shown(&self.source, &self.status, &shown)).await == Ok(true) {
+            if timeout(LOOK_TIMEOUT, has_all_shown(&self.source, &self.status, &shown)).await == Ok(true)
+                && standbys_primary::judge(&self.source, &self.status, &shown).await == Standing::Sound
+            {
                 self.vouch_for(stream, shown.tip, asked);
+            }
+        }
+    }
+
+    /// Judges a primary that answers, and whose present WAL the followed standby is not seen to replay.
+    async fn watch_the_standbys_primary(&self) -> Infallible {
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < LOOK_AFTER);
+        loop {
+            sleep(FOLLOWING_PERIOD).await;
+            let (lag, standing) = (*self.status.slot.standby_lag.borrow(), *self.status.primary.borrow());
+            if standing != Standing::Lost && lag.is_none_or(|lag| is_recent(lag.followed_at)) {
+                self.status.primary.send_modify(|standing| {
+                    if *standing == Standing::Unproved {
+                        *standing = Standing::Sound;
+                    }
+                });
+            } else if standing != Standing::Sound || lag.is_some_and(|lag| is_recent(lag.primary_answered_at)) {
+                let Some(shown) = self.shown.lock().clone() else { continue };
+                standbys_primary::judge(&self.source, &self.status, &shown).await;
+                sleep(LOOK_AFTER).await;
             }
         }
     }

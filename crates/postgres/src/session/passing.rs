@@ -151,7 +151,7 @@ impl Judge {
     }
 
     /// With the server's start and timeline. `None` for a stranger, or for one that has been replaced: neither is evidence.
-    async fn look(
+    pub async fn look(
         &self,
         source: &Source,
         shown: &Shown,

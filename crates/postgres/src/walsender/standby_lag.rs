@@ -39,8 +39,7 @@ pub(crate) struct StandbyLag {
     pub proved_through: Option<Instant>,
     /// The same, but by the servers' clocks if the primary has never answered.
     pub reckoned_through: Option<Instant>,
-    /// The primary was still in the standby's history at some moment after this. If it has never answered, that is
-    /// only so far as the standby's receiver shows.
+    /// The primary was still in the standby's history at some moment after this.
     pub followed_at: Option<Instant>,
     /// When the last question was asked that a primary has answered, whatever its history.
     pub primary_answered_at: Option<Instant>,
@@ -64,10 +63,6 @@ struct State {
     replayed: Lsn,
     /// How far it has received, and since when.
     received: (Lsn, Instant),
-    /// The process of its WAL receiver.
-    receiver: Option<u32>,
-    /// How much WAL it had when a receiver had last ended.
-    cut_off_at: Lsn,
 }
 
 /// What a standby says of itself. Places are in bytes, and ages in seconds.
@@ -96,8 +91,6 @@ impl Marks {
             seemed_current_at,
             primary_answered_at,
             received,
-            receiver: None,
-            cut_off_at: Lsn::ZERO,
         }))
     }
 
@@ -193,14 +186,7 @@ impl State {
         if self.received.0 != received {
             self.received = (received, asked);
         }
-        if std::mem::replace(&mut self.receiver, replay.receiver).is_some_and(|last| Some(last) != replay.receiver) {
-            self.cut_off_at = received.max(replayed);
-        }
         if self.primary_answered_at.is_none() {
-            // A restore ends the receiver, and the standby can replay nothing that comes after that.
-            if replayed > self.cut_off_at {
-                self.followed_at = Some(asked);
-            }
             let ago = |seconds: f64| asked.checked_sub(Duration::try_from_secs_f64(seconds.max(0.0)).ok()?);
             self.reckoned_through = self.reckoned_through.max(replay.commit_age.and_then(ago));
             if let Some((end, Some(at))) = replay.heard.map(|(end, age)| (Lsn(end), ago(age))) {

@@ -88,7 +88,13 @@ impl StandbyReceipts {
 
     /// Keeps asking the hosts beside the source's. From this call on, the stream stays at what it
     /// has `passed` until they have answered. `moved` is notified whenever more may be granted.
-    pub fn run(&self, source: &Source, slot: &SlotStatus, passed: Lsn, moved: &Notify) -> impl Future<Output = Infallible> {
+    pub fn run(
+        &self,
+        source: &Source,
+        slot: &SlotStatus,
+        passed: Lsn,
+        moved: &Notify,
+    ) -> impl Future<Output = Infallible> {
         let hosts = hosts::others(&source.server);
         (*self.received.lock(), *self.granted.lock()) = (vec![Some(passed); hosts.len()], passed);
         async move {
@@ -245,7 +251,11 @@ fn pause_since(since: Instant) -> Duration {
 }
 
 /// Logs in unless a connection has been `kept`, and keeps that only if the server answers.
-async fn ask_through<T: serde::de::DeserializeOwned>(kept: &mut Option<Connection>, server: &Server, query: &str) -> Result<T> {
+async fn ask_through<T: serde::de::DeserializeOwned>(
+    kept: &mut Option<Connection>,
+    server: &Server,
+    query: &str,
+) -> Result<T> {
     let mut sql = match kept.take() {
         Some(sql) => sql,
         None => Connection::for_sql(server).await?,

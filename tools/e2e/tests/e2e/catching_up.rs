@@ -11,8 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
 
 use crate::harness::{
-    Budgets, Chain, Machine, Node, Setting, Shows, connect, expect_failure, freshet, output_of, rows_or_refusal, sql,
-    take_turn, wait_for,
+    Budgets, Chain, Machine, Node, Setting, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for,
 };
 
 #[tokio::test]
@@ -106,8 +105,8 @@ async fn nor_between_two_restores_of_a_history_that_has_just_been_restored() {
     assert!(!wait_misleads_between(restore(&common), restore(&common), "pg_current_wal_lsn()", ASK_NOBODY).await);
 }
 
-/// A clock that stands still does for certain what one that is wrong does by chance. A position that names its
-/// history tells the two apart, and for a bare LSN the replica must ask its primary.
+/// The clock stands still, so only chance keeps the two apart. A position that names its history tells them
+/// apart for certain, and for a bare LSN the replica must ask its primary.
 #[tokio::test]
 async fn not_even_if_the_two_go_on_from_one_place() {
     let mut original = Node::primary(&[]).await;
@@ -125,20 +124,24 @@ async fn nor_if_both_restores_keep_running() {
     sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
     original.kill();
     let _machine = Machine::under(&mut original, &[(Setting::StoppedClock, 1)]);
-    let [mut first, mut second] = [(); 2].map(|()| restore(&original));
-    first.restart().await;
-    second.restart().await;
-    let pad = "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 2000) g; DELETE FROM t WHERE id > 0";
-    sql(&second.connect().await, &format!("{pad}; INSERT INTO t VALUES (-1, 'mine')")).await;
-    let position = sql(&second.connect().await, "SELECT pg_current_wal_lsn()").await.remove(0);
-    let decoder = Node::decoder(&first, &[]).await;
-    let replica = Node::replica(&[&decoder], &[]).await;
-    while first.status().await.position < position.parse().unwrap() {
-        sql(&first.connect().await, pad).await;
+    let mut restores = [(); 2].map(|()| restore(&original));
+    let mut ends = Vec::new();
+    for voter in &mut restores {
+        voter.restart().await;
+        ends.push(voter.status().await.position);
     }
+    let distance = ends[0].0.abs_diff(ends[1].0);
+    assert!(distance > 2000, "they go on from one place, or {distance} bytes apart");
+
+    let [first, second] = &restores;
+    let (earlier, later) = if ends[0] < ends[1] { (first, second) } else { (second, first) };
+    let writer = earlier.connect().await;
+    sql(&writer, "INSERT INTO t VALUES (-1, 'mine')").await;
+    let position = sql(&writer, "SELECT pg_current_wal_lsn()").await.remove(0);
+    let decoder = Node::decoder(later, &[]).await;
+    let replica = Node::replica(&[&decoder], &[]).await;
     let waited = rows_or_refusal(&replica.connect().await, &format!("WAIT FOR LSN '{position}'")).await;
-    let is_refused = async { assert!(waited.is_err(), "the replica lacks that write") };
-    expect_failure("bare-lsn-of-another-running-history-passes", Shows::Saying("lacks that write"), is_refused).await;
+    assert!(waited.is_err(), "the replica lacks that write");
 }
 
 /// The clock has gone back between the two, so it would put the second restore before the first.
@@ -236,6 +239,7 @@ async fn nor_for_a_commit_that_a_restore_has_lost() {
     original.restart().await;
     sql(&original.connect().await, "INSERT INTO t VALUES (1)").await;
     let lost = sql(&original.connect().await, "SELECT pg_current_wal_lsn()").await.remove(0);
+    let named = sql(&original.connect().await, "SELECT freshet_position()").await.remove(0);
 
     restored.restart().await;
     let new = sql(&restored.connect().await, "SELECT pg_current_wal_lsn()").await.remove(0);
@@ -245,9 +249,17 @@ async fn nor_for_a_commit_that_a_restore_has_lost() {
     for position in [kept, new] {
         assert_eq!(sql(&reader, &format!("WAIT FOR LSN '{position}'")).await, ["success"]);
     }
-    for wait in [format!("WAIT FOR LSN '{lost}'"), format!("SELECT wait_for_lsn('{lost}', '1s')")] {
-        let refusal = reader.simple_query(&wait).await.expect_err("the commit is not there");
-        assert_eq!(refusal.code().unwrap().code(), "55000");
+    let leader = restored.connect().await;
+    for (session, lost) in [(&reader, &lost), (&reader, &named), (&leader, &lost), (&leader, &named)] {
+        for wait in [format!("WAIT FOR LSN '{lost}' WITH (NO_THROW)"), format!("SELECT wait_for_lsn('{lost}', '60s')")]
+        {
+            let refusal = session.simple_query(&wait).await.expect_err("the commit is not there");
+            assert_eq!(refusal.code().unwrap().code(), "55000");
+        }
+    }
+    for own in ["pg_current_wal_lsn()", "freshet_position()"] {
+        let own = sql(&leader, &format!("SELECT {own}")).await.remove(0);
+        assert_eq!(sql(&leader, &format!("WAIT FOR LSN '{own}' WITH (NO_THROW)")).await, ["not in recovery"]);
     }
 }
 

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use rustix::process::{Pid, Signal, geteuid, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process, waitid};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
@@ -37,6 +37,8 @@ pub struct Postgres {
     programs: PathBuf,
     settings: Vec<String>,
     process: Option<Child>,
+    /// Its children, if it has [died in silence](Postgres::die_in_silence).
+    frozen: Vec<Pid>,
     directory: TempDir,
     ports: Ports,
 }
@@ -85,7 +87,17 @@ impl Postgres {
 
         let settings = SETTINGS.iter().chain(settings).map(|setting| setting.to_string()).collect();
         let (address, variables) = (ports.address(0), Vec::new());
-        let mut postgres = Postgres { address, data, variables, programs, settings, process: None, directory, ports };
+        let mut postgres = Postgres {
+            address,
+            data,
+            variables,
+            programs,
+            settings,
+            process: None,
+            frozen: Vec::new(),
+            directory,
+            ports,
+        };
         postgres.restart().await;
         postgres
     }
@@ -106,7 +118,17 @@ impl Postgres {
         settings.extend(following.map(String::from));
         settings.extend((major_version(&self.programs) >= Some(17)).then(|| "sync_replication_slots=on".into()));
         let (address, variables, programs) = (ports.address(0), self.variables.clone(), self.programs.clone());
-        let mut standby = Postgres { address, data, variables, programs, settings, process: None, directory, ports };
+        let mut standby = Postgres {
+            address,
+            data,
+            variables,
+            programs,
+            settings,
+            process: None,
+            frozen: Vec::new(),
+            directory,
+            ports,
+        };
         standby.install("standby.signal", b"");
         standby.restart().await;
         standby
@@ -212,9 +234,25 @@ impl Postgres {
         self.restart().await;
     }
 
+    /// As when its machine dies: no connection is answered or closed, until it is crashed or restarted.
+    pub fn die_in_silence(&mut self) {
+        let postmaster = Pid::from_child(self.process.as_ref().expect("it is running"));
+        kill_process(postmaster, Signal::STOP).unwrap();
+        // Once it has stopped it reaps no child, so their ids stay theirs.
+        waitid(WaitId::Pid(postmaster), WaitIdOptions::STOPPED).unwrap();
+        let id = postmaster.as_raw_nonzero();
+        let children = fs::read_to_string(format!("/proc/{id}/task/{id}/children")).unwrap();
+        self.frozen = children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)).collect();
+        self.frozen.iter().for_each(|&child| kill_process(child, Signal::STOP).unwrap());
+    }
+
     pub fn crash(&mut self) {
         if let Some(mut process) = self.process.take() {
+            for child in self.frozen.drain(..) {
+                let _ = kill_process(child, Signal::KILL);
+            }
             let _ = kill_process(Pid::from_child(&process), Signal::QUIT);
+            let _ = kill_process(Pid::from_child(&process), Signal::CONT);
             let _ = process.wait();
         }
     }

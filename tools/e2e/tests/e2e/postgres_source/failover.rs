@@ -96,7 +96,7 @@ async fn commits_that_the_standby_never_got_leave_the_replicas_too() {
     trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
     assert_eq!(trio.read("SELECT note FROM orders").await, ["lost"]);
     trio.decoder.kill();
-    trio.postgres.crash();
+    trio.postgres.die_in_silence();
 
     other.restart().await;
     trio.promote(&mut other).await;
@@ -131,7 +131,7 @@ async fn a_failover_to_a_standby_that_has_half_of_a_record_costs_no_copy() {
     trio.run("SELECT pg_logical_emit_message(true, 'test', repeat('x', 20000000))").await;
     let slot = "FROM pg_replication_slots WHERE slot_name = 'standby'";
     trio.wait_on_source(&format!("restart_lsn - '{start}' > 1000000 {slot}")).await;
-    trio.postgres.crash();
+    trio.postgres.die_in_silence();
     link.set(State::Reset);
     trio.promote(&mut other).await;
     trio.run("INSERT INTO orders VALUES (2, 'on the new one')").await;

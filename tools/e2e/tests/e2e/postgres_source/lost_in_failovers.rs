@@ -25,7 +25,7 @@ async fn show_an_order_that_it_lacks(trio: &Trio, standby: &mut Postgres) {
 }
 
 async fn fail_over(trio: &mut Trio, standby: &mut Postgres) {
-    trio.postgres.crash();
+    trio.postgres.die_in_silence();
     standby.restart().await;
     trio.promote(standby).await;
 }
@@ -69,9 +69,10 @@ async fn lost_commits_are_withdrawn_at_once_though_the_active_decoder_is_lost_wi
     show_an_order_that_it_lacks(&trio, &mut standby).await;
     let made_way = || second.log().matches("lacks the end of the stream").count();
     let before = made_way();
-    trio.postgres.crash();
+    trio.postgres.die_in_silence();
     trio.decoder.kill();
-    fail_over(&mut trio, &mut standby).await;
+    standby.restart().await;
+    trio.promote(&mut standby).await;
     until_lost_order_is_withdrawn(&trio.replica).await;
     assert_eq!(made_way(), before, "it has left the slot to its dead partner");
 }

@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::lost_in_restores::put_back;
 use super::promises::{WAL, follow};
 use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{Postgres, Shows, assert_mentions, connect, expect_failure, output_of, sql, wait_for};
+use crate::harness::{Postgres, assert_mentions, connect, output_of, sql, wait_for};
 
 impl Trio {
     /// As a snapshot of the source's disk would have it, slot and all.
@@ -263,13 +263,25 @@ async fn a_migration_ends_though_a_restore_has_lost_the_wal_in_which_it_was_seen
     tokio::select! { () = begin => {}, never = write_for_ever => never }
     put_back(&mut trio, &backup).await;
     trio.run("INSERT INTO orders VALUES (3)").await;
-    let promise = async {
-        if timeout(Duration::from_secs(15), trio.assert_returns("orders")).await.is_err() {
-            let read = async { connect(&trio.replica.url()).await?.batch_execute("TABLE orders").await };
-            let given = read.await.map_err(|error| error.as_db_error().map(|it| it.message().to_owned()));
-            panic!("the table is not back: {given:?}");
-        }
-    };
-    let shows = Shows::SometimesSaying("the table is not back");
-    expect_failure("table-stays-being-altered-after-a-restore", shows, promise).await;
+    trio.assert_returns("orders").await;
+}
+
+/// Aurora is reported to answer so. The first landmark would seem to follow every commit.
+#[tokio::test]
+async fn a_restore_is_noticed_though_logical_messages_are_given_places_beyond_the_wal() {
+    let wrapper = "ALTER FUNCTION pg_logical_emit_message(bool, text, text) RENAME TO emit;
+        CREATE FUNCTION pg_catalog.pg_logical_emit_message(bool, text, text) RETURNS pg_lsn
+            LANGUAGE sql AS 'SELECT pg_catalog.emit($1, $2, $3) + 3e15'";
+    let postgres = source_with(&format!("{ORDERS} INSERT INTO orders VALUES (1), (2)")).await;
+    let source = postgres.connect().await;
+    // From PostgreSQL 17 it has a fourth argument.
+    let has_four = sql(&source, "SELECT current_setting('server_version_num')::int >= 170000").await == ["t"];
+    sql(&source, &if has_four { wrapper.replacen("text, text", "text, text, bool", 1) } else { wrapper.into() }).await;
+    let mut trio = follow(postgres, &["--read", "pgoutput"]).await;
+    let backup = trio.back_up().await;
+    trio.run("DELETE FROM orders WHERE id = 2").await;
+    trio.restore(&backup).await;
+    trio.run(&many_orders(10)).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
 }

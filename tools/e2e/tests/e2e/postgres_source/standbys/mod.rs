@@ -1,10 +1,12 @@
 //! A primary and its standbys in one URL: which is followed, what is left on each, and how fresh replicas then are.
 
 mod copies;
+mod deaths;
 mod freshness;
 mod overwrites;
 mod slots;
 mod slow_commits;
+mod successors;
 mod waits;
 
 use freshet_net::status::Role;

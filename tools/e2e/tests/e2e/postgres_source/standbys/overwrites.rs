@@ -7,7 +7,7 @@ use super::super::lost_in_restores::{put_back, wait_for_a_landmark_after};
 use super::super::promises::wait_for_row;
 use super::super::{Trio, many_orders};
 use super::{ON_A_STANDBY, flags_for, follow, servers};
-use crate::harness::{Postgres, Shows, expect_failure, output_of, sql, wait_for, within};
+use crate::harness::{Postgres, Shows, expect_failure, output_of, sql, wait_for};
 
 const OUR_SLOT: &str = "FROM pg_replication_slots WHERE slot_name ~ '^freshet' AND NOT temporary";
 
@@ -100,17 +100,24 @@ async fn commits_that_a_promoted_standby_has_are_not_lost_with_their_wal() {
 /// The standby runs on with the lost commit, and the URL names its primary too.
 #[tokio::test]
 async fn a_commit_that_only_the_followed_standby_still_has_is_not_shown_for_ever() {
-    let (mut trio, _standby, backup) = with_a_backup(ON_A_STANDBY).await;
+    let (mut trio, mut standby, backup) = with_a_backup(ON_A_STANDBY).await;
     trio.decoder.start();
-    trio.replica.flags.extend(["--max-source-silence", "10s"].map(String::from));
-    trio.replica.restart().await;
     trio.run("SELECT pg_switch_wal(); INSERT INTO orders VALUES (2, 'lost')").await;
     let reader = trio.catch_up(&trio.replica).await;
     put_back(&mut trio, &backup).await;
     let is_shown = async || reader.query("SELECT FROM orders WHERE id = 2", &[]).await.is_ok_and(|it| it.len() == 1);
-    let promise = within(15, "its withdrawal", wait_for("a refusal", async || (!is_shown().await).then_some(())));
-    let shows = Shows::SometimesSaying("its withdrawal");
-    expect_failure("lost-commits-show-without-end-behind-a-standby", shows, promise).await;
+    wait_for("a refusal", async || (!is_shown().await).then_some(())).await;
+
+    trio.decoder.kill();
+    trio.decoder.start();
+    let is_advice = |cause: &String| cause.contains("primary has lost commits");
+    trio.decoder.wait_until("says what to do", |status| status.cause.iter().any(is_advice)).await;
+    wait_for("a refusal", async || (!is_shown().await).then_some(())).await;
+
+    trio.postgres.crash();
+    trio.promote(&mut standby).await;
+    trio.assert_returns("orders").await;
+    assert_eq!(trio.read("SELECT note FROM orders WHERE id = 2").await, ["lost"]);
 }
 
 /// Nothing is restored. Our physical slot is moved no further than the standby has replayed, which is into the job.
