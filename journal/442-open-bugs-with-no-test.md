@@ -33,7 +33,6 @@ Each was seen on real processes. The causes are by reading.
 - Before the first copy lists its tables, one that was made and renamed while no decoder ran is caught only by its key's name.
   A decoder that finds lost commits sends one frame before it saves a new exclusion's tables, and a new entry of `--exclude-columns` is saved shortly before its columns.
 - The doubt about sequences after a restart of the source is only in the decoder's memory.
-- A host is no longer waited for after one failed connection, so a wait might pass too soon if that host is promoted within 250 ms.
 
 ## Reported with no script
 
