@@ -212,10 +212,11 @@ impl Watch<'_> {
             }
             match answer {
                 Ok(Some(receipt)) if receipt.received > last.received => return Some(receipt),
-                Err(_) if self.source.standby_patience.is_some() => {
-                    if self.has_no_sender(&mut primary, &last.slot).await.unwrap_or(false) {
-                        return None;
-                    }
+                Err(_)
+                    if self.source.standby_patience.is_some()
+                        && self.has_no_sender(&mut primary, &last.slot).await.unwrap_or(false) =>
+                {
+                    return None;
                 }
                 _ => {}
             }

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::lost_in_restores::put_back;
 use super::promises::{WAL, follow};
 use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{Postgres, assert_mentions, connect, output_of, sql, wait_for};
+use crate::harness::{Postgres, assert_mentions, output_of, sql, wait_for};
 
 impl Trio {
     /// As a snapshot of the source's disk would have it, slot and all.
