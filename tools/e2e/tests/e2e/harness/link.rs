@@ -134,7 +134,8 @@ async fn one_way(
             let is_cut = match now {
                 State::CutFrom(pid) => has_socket(pid, port),
                 State::CutFromAllBut(pid) => !has_socket(pid, port),
-                _ => now == State::Cut || now == direction,
+                // What was held up must not slip through as the connection breaks.
+                _ => now == State::Cut || now == State::Reset || now == direction,
             };
             match is_cut {
                 true => state.changed().await.map_err(io::Error::other)?,

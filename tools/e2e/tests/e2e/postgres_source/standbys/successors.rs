@@ -4,7 +4,7 @@
 use tokio_postgres::Client;
 
 use super::super::right_or_refused::try_sql;
-use super::super::{ORDERS, Trio, decoder_as, source_with};
+use super::super::{ORDERS, Trio, decoder_as, decoder_at, source_with};
 use super::{follow, servers};
 use crate::harness::link::{Link, State};
 use crate::harness::{Node, Postgres, Shows, expect_failure, sql};
@@ -81,19 +81,21 @@ async fn nor_if_the_new_server_refuses_the_decoders_login() {
 
 #[tokio::test]
 async fn waits_pass_while_the_source_refuses_new_logins_or_is_slow_over_them() {
-    let postgres = source_with(&format!("{ORDERS} CREATE ROLE app LOGIN SUPERUSER")).await;
+    let postgres = source_with(ORDERS).await;
     let address = Link::to(&postgres.address).await;
     // The physical WAL's reader opens more connections after its start.
-    let mut decoder = decoder_as("app", &address.address, &["--read", "pgoutput"]);
+    let mut decoder = decoder_at(&address.address, &["--read", "pgoutput"]);
     decoder.restart().await;
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     let reader = trio.catch_up(&trio.replica).await;
     sql(&reader, "SELECT count(*) FROM pg_proc").await;
 
-    trio.run("ALTER ROLE app NOLOGIN").await;
+    let closed = Link::to(&trio.postgres.address).await;
+    closed.set(State::Reset);
+    address.move_to(&closed.address);
     sql(&reader, &format!("WAIT FOR LSN '{}'", write_to(&trio.postgres).await)).await;
     assert_eq!(sql(&reader, "SELECT id FROM orders").await, ["1"]);
-    trio.run("ALTER ROLE app LOGIN").await;
+    address.move_to(&trio.postgres.address);
     address.set(State::SlowToConnect);
     assert_eq!(sql(&reader, "WAIT FOR LSN '0/1'").await, ["success"]);
 }
