@@ -17,16 +17,18 @@ use crate::harness::{DEADLINE, Node, only_pgoutput, promptly, sql};
 /// On a primary the decoder writes a record to move it on, but on a standby it cannot.
 #[tokio::test]
 async fn a_wait_for_the_insert_position_ends_though_the_last_record_fills_its_page() {
-    wait_at_the_ends_of_pages(&Trio::start(ORDERS).await).await;
+    wait_at_the_ends_of_pages(&Trio::start(ORDERS).await, "").await;
 
     let (trio, _standby) = follow_a_standby(false).await;
     let source = trio.postgres.connect().await;
     tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
-    wait_at_the_ends_of_pages(&trio).await;
+    // With the primary in its URL, the decoder would write there. Without, a wait must ask nobody.
+    wait_at_the_ends_of_pages(&trio, "SET max_source_silence = 0").await;
 }
 
-async fn wait_at_the_ends_of_pages(trio: &Trio) {
+async fn wait_at_the_ends_of_pages(trio: &Trio, setting: &str) {
     let (writer, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
+    sql(&reader, setting).await;
     let fill_the_page = "DO $$BEGIN WHILE (pg_current_wal_insert_lsn() - '0/0') % 8192 <> 24 LOOP
         PERFORM pg_logical_emit_message(false, 'test', repeat(' ', (random() * 40)::int)); END LOOP; END$$";
     for _ in 0..3 {
