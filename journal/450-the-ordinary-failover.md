@@ -1,5 +1,7 @@
 # The ordinary failover
 
+- **Topic:** Behind PostgreSQL
+
 Every test of a failover had killed its primary, which resets connections, beside a standby that was level. A real machine dies in silence, its standby
 is a little late, and a manager promotes that ten seconds on. Told that way, `794afb5a` showed commits that the failover lost in 2 of 8 deaths with no link
 slowed, and stopped replicas for a whole copy after failovers that lost nothing.

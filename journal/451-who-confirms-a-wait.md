@@ -1,5 +1,7 @@
 # Who confirms a wait
 
+- **Topic:** Behind PostgreSQL
+
 The rule: only a primary can vouch for a history, and only one that clients can still reach.
 
 ## An address that moves

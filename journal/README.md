@@ -266,6 +266,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [370](370-a-fresh-copy-over-a-long-link.md) A fresh copy over a long link
 - [371](371-what-ranges-left-open.md) What copies in ranges had left open
 - [385](385-beside-the-translator.md) Work beside the translator's thread
+- [450](450-the-ordinary-failover.md) The ordinary failover
+- [451](451-who-confirms-a-wait.md) Who confirms a wait
 
 ## Security
 

@@ -111,6 +111,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With `--read wal`, commits were skipped after a restore of the source, or the decoder was stuck](wal-restored-source-skips-commits.md)
 - Fixed: [A write by key read its row from the newest commits and its subqueries from an older snapshot](write-by-key-sees-half-a-commit.md)
 - Fixed: [A waiting write took a new row for the deleted one that had had its key](write-takes-new-row-for-old.md)
+- Fixed: [A wrong LSN from `pg_logical_emit_message` hid a restore](wrong-lsn-of-a-message-hides-a-restore.md)
 
 ## Wrong answers
 
@@ -176,7 +177,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](failed-session-hides-a-restore.md)
 - Fixed: [A failover that lost commits went unnoticed while a copy of all tables was pending](failover-during-a-pending-copy-hides-lost-commits.md)
 - Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](failover-inside-a-record-costs-a-copy.md)
-- **Open:** [Replicas show commits that a failover loses, if the promoted standby was five seconds behind](failover-loses-commits-that-replicas-showed.md)
+- **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
 - Fixed: [Comparing a date past the year 294276 with a timestamp was `22008`](far-date-cannot-be-compared-with-a-timestamp.md)
 - Fixed: [Finding no row violated a `NOT NULL` domain](finding-no-row-violates-a-not-null-domain.md)
 - Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](followed-row-fails-under-read-committed.md)
@@ -232,7 +233,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
 - Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](long-names-ignore-the-encoding.md)
 - Fixed: [Replicas showed lost commits for 30 s more if the active decoder was lost with the primary](lossy-failover-with-a-decoder-lost-shows-lost-commits.md)
-- **Open:** [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
+- Fixed: [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
 - Fixed: [A kept call ran a body that a restore had lost](lost-function-still-runs-after-a-restore.md)
 - Fixed: [A lost migration showed for as long as the fresh copy lasted](lost-migration-is-shown-during-the-fresh-copy.md)
 - Fixed: [A materialized view did not hide a view of its name](materialized-view-does-not-hide-a-view.md)
@@ -300,6 +301,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A subquery that was repeated as a key was not taken for it](repeated-subquery-is-not-taken-for-its-key.md)
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
 - Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](replica-goes-back-to-the-old-primary.md)
+- Fixed: [With `pgoutput`, a replica showed a commit of whose record the standby had only half](replica-shows-a-commit-of-which-the-standby-has-half.md)
 - Fixed: [A replica that waited for room, with no transaction open, heard of no restore](replica-that-waits-for-room-hears-nothing.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](replicas-go-back-when-the-followed-standby-is-down.md)
 - Fixed: [A report is refused if its view reads a table whose every column is excluded](report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
@@ -307,6 +309,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restore from a dump goes unnoticed if the URL names a second host](restore-from-a-dump-goes-unnoticed-with-two-hosts.md)
 - Fixed: [A restore of the source that lost only a migration went unnoticed](restore-that-loses-only-a-migration-goes-unnoticed.md)
 - Fixed: [After a restore with no slot, replicas showed lost commits though the decoder had connected](restored-source-lost-commits-still-shown.md)
+- Fixed: [A restored voter did not refuse a position that the restore had lost](restored-voter-does-not-refuse-a-lost-position.md)
 - Fixed: [`width_bucket`, `corr`, intervals and `to_char` gave another version's results](results-of-other-versions.md)
 - Fixed: [A resumed reload doubled the rows whose keys it changed](resumed-reload-doubles-rekeyed-rows.md)
 - Fixed: [`RETURN QUERY` lost its rows before a caught error](return-query-loses-its-rows-before-a-caught-error.md)
@@ -347,6 +350,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a standby, a cast whose transaction was open during a reading could come and go unseen](short-lived-cast-unseen-on-a-standby.md)
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](short-lived-type-can-go-unseen.md)
 - Fixed: [`id>-1` was refused](sign-after-an-operator-is-refused.md)
+- Fixed: [A primary that died in silence made replicas show commits that its standby lacked](silent-primary-makes-replicas-show-lost-commits.md)
 - Fixed: [Replicas apply the policies of a table from single-user mode, which the source ignores](single-user-tables-policy-is-applied-only-by-replicas.md)
 - Fixed: [Eighteen rare forms gave another answer than the source's](small-differences.md)
 - **Open:** [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)
@@ -420,9 +424,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](wait-for-lsn-between-two-restores.md)
 - Fixed: [The documented wait for one's own write missed an asynchronous commit](wait-for-lsn-misses-an-asynchronous-commit.md)
 - Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](wait-passes-behind-a-standby-of-a-restored-primary.md)
-- **Open:** [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
+- Fixed: [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed just after a promotion, while the old primary still ran](wait-passes-just-after-a-promotion-beside-the-old-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](wait-passes-on-a-lost-history.md)
+- Fixed: [`WAIT FOR LSN` passed on the old primary's word after its address had moved](wait-passes-on-the-old-primary-after-its-address-moves.md)
 - Fixed: [A write tested a wide row twice if it had to wait for it](waited-for-wide-row-is-tested-twice.md)
 - Fixed: [With `--read wal`, a database that was swapped back kept the other one's rows](wal-database-swapped-back-keeps-the-others-rows.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](waymark-hides-an-undone-restore.md)
@@ -720,7 +725,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Some statements ignore `statement_timeout` and `pg_terminate_backend`](statements-that-cannot-be-stopped.md)
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
-- **Open:** [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
+- Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
 - Fixed: [A standby that took the slot from a decoder paused in its first copy could then wait for that decoder](takeover-of-a-first-copy-may-wait.md)
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
@@ -735,7 +740,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Writes that wait for a lock with a wide value in hand can hold up all reads of wide rows](waiters-with-wide-values-block-reads.md)
 - Fixed: [What a waiting session took from its client could fill the disk for everybody](waiting-input-takes-the-reserve.md)
 - Fixed: [After one stall, every `WAIT FOR LSN` timed out for good](waits-all-time-out-for-good-after-one-short-stall.md)
-- **Open:** [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
+- Fixed: [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
 - Fixed: [Behind a delayed standby, waits timed out once the decoder had connected again](waits-time-out-behind-a-delayed-standby-after-a-reconnection.md)
 - **Open:** [Behind a delayed standby, waits time out for the length of the delay after a restart of the decoder or of either server](waits-time-out-behind-a-delayed-standby-after-a-restart.md)
 - Fixed: [With `--read wal`, commits of wide rows made the decoder panic at every start](wal-commits-overflow-a-frame.md)
@@ -768,6 +773,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Each new label kept a copy of its whole enum, for ever](every-new-label-keeps-a-copy-of-its-enum.md)
 - **Open:** [Up to PostgreSQL 16, each `REINDEX` costs a copy if `old_snapshot_threshold` is set](every-reindex-costs-a-copy-under-old-snapshot-threshold.md)
 - **Open:** [A failover to a standby that lags within a rolled-back job costs a copy of all tables](failover-after-a-rolled-back-job-costs-a-copy.md)
+- Fixed: [A failover beside an open job was taken for lost commits](failover-beside-an-open-job-is-taken-for-lost-commits.md)
 - **Open:** [After DDL that was undone while the decoder was down, each `VACUUM FULL` costs a copy until `REINDEX`](false-lapse-costs-a-copy-at-every-vacuum-full.md)
 - Fixed: [A filter gathered thousands of long rows if they followed short ones](filter-gathers-long-rows-that-follow-short-ones.md)
 - Fixed: [One open cursor in each of many sessions takes a node far over its budget](first-cursors-exceed-memory.md)

@@ -1,9 +1,9 @@
-# Replicas show commits that a failover loses, if the promoted standby was five seconds behind
+# Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind
 
 **Open.**
 
 - **Kind:** Wrong answers
-- **Workaround:** From PostgreSQL 17, set `synchronized_standby_slots`.
+- **Workaround:** Give the decoder `--standby-patience forever`.
 - **Found by:** A model-run review of the limits that the manual states.
 - **How it showed:** Without `synchronized_standby_slots`, replicas showed each commit as soon as the primary had it. Now a commit waits until every live standby in the URL has received it. But one that stops or falls five seconds behind while the primary lives is given up, with a warning, and may yet be promoted. Replicas then withdraw what it lacks.
 - **Cause:** A standby that is cut off cannot be told from one that is gone. Waiting for it without end would stop all replicas whenever any standby is down. Waiting for as long as it made progress was tried: a job's WAL on a thin link then held a small commit for 42 s ([its own entry](slow-standby-makes-commits-wait-for-an-open-job.md)).

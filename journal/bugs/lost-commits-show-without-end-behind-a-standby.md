@@ -3,7 +3,6 @@
 **Fixed.**
 
 - **Kind:** Wrong answers
-- **Workaround:** Set `max_staleness`, with the primary in the URL.
 - **Found by:** an independent model-run test of the core.
 - **How it showed:** The URL named both servers, and the standby was followed. The primary was restored. Long after `--max-source-silence` the replica still showed a lost row, as the standby did, and was ready. `max_staleness` refused.
 - **Cause:** The decoder vouches by its probes of the standby alone. It sees that the primary is behind that, but only waits and bounds on staleness use this.

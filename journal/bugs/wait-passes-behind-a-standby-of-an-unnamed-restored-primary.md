@@ -3,7 +3,6 @@
 **Fixed.**
 
 - **Kind:** Wrong answers
-- **Workaround:** Name the primary in the URL.
 - **Found by:** an independent model-run test of [the fix of waits](wait-passes-on-a-lost-history.md).
 - **How it showed:** The primary was restored and written to, while the followed standby ran on. A wait for that write passed, and the replica lacked it.
 - **Cause:** Only the standby can be asked, and it has replayed that LSN in the lost history. [With the primary in the URL](wait-passes-behind-a-standby-of-a-restored-primary.md), the wait does not pass.
