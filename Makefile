@@ -7,7 +7,7 @@ override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build dist test one lint doc-tests weights deny simulate faults differential upheaval front-ends upgrade fuzz demo
+.PHONY: build dist test check one lint doc-tests weights deny simulate faults differential upheaval front-ends upgrade fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -29,12 +29,18 @@ target/release/freshet-runner run --programs target/test-programs.json $(3)
 endef
 
 # Property tests draw the same cases each time. Plain `cargo test` draws new ones.
-test one: export PROPTEST_RNG_SEED ?= 1
+test check one: export PROPTEST_RNG_SEED ?= 1
 
 ## Every test, and the lints beside them. Those behind PostgreSQL run on both front ends, unless they name one.
 test:
 	@scripts/install-dependencies test
 	$(call run_tests,$(CARGO_FLAGS),--tests,--both-front-ends --beside 'make --keep-going lint doc-tests')
+
+## The tests that need only Cargo and PostgreSQL, and any others that this machine can run. It names the rest.
+check:
+	@scripts/install-dependencies check
+	$(call run_tests,$(CARGO_FLAGS),--tests,--both-front-ends --may-leave-out --beside 'make doc-tests')
+	@echo "The lints were left out too. \`make test\` installs what is missing, and runs everything."
 
 ## The tests whose names contain a word of T, after a quick build: make one T='psql backup'
 ## IN names other test programs: IN=--lib for the unit tests, IN='--test sim' for the simulator's.

@@ -10,6 +10,11 @@ use serde::Deserialize;
 
 use crate::supervisor;
 
+/// A file that a test makes if it uses the default front end. The variable of this name has its path.
+pub const USED_DEFAULT_FRONT_END: &str = "USED_DEFAULT_FRONT_END";
+/// Another such file, in which a test that cannot run names what it needs.
+pub const MACHINE_LACKS: &str = "MACHINE_LACKS";
+
 #[derive(Clone)]
 pub enum Job {
     Test(Test),
@@ -66,8 +71,8 @@ impl Job {
         }
     }
 
-    /// Runs the job under a supervisor. A test makes the file `mark` if it uses the default front end.
-    pub fn command(&self, slots: usize, mark: &Path) -> Command {
+    /// Runs the job under a supervisor. A test may leave [`USED_DEFAULT_FRONT_END`] and [`MACHINE_LACKS`] in `directory`.
+    pub fn command(&self, slots: usize, directory: &Path) -> Command {
         let mut command = supervisor::command();
         match self {
             Job::Chore(line) => {
@@ -78,7 +83,9 @@ impl Job {
                 // With one thread the test would run on the main one, whose stack is larger.
                 command.arg(&program.executable).args(["--exact", name, "--nocapture", "--test-threads=2"]);
                 command.current_dir(&program.package).env("CARGO_MANIFEST_DIR", &program.package);
-                command.env("USED_DEFAULT_FRONT_END", mark).env_remove("READ");
+                command
+                    .envs([USED_DEFAULT_FRONT_END, MACHINE_LACKS].map(|mark| (mark, directory.join(mark))))
+                    .env_remove("READ");
                 command.envs((*front_end == FrontEnd::Pgoutput).then_some(("READ", "pgoutput")));
             }
         }

@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 
 use crate::jobs::Job;
-use crate::queue::Queue;
+use crate::queue::{Manner, Queue};
 use crate::slots::Slots;
 use crate::weights::Weights;
 
@@ -51,6 +51,9 @@ struct Run {
     /// Run a test behind PostgreSQL again on pgoutput, if it left the front end to the default.
     #[arg(long)]
     both_front_ends: bool,
+    /// Name the tests for which this machine lacks a program, and do not fail for them.
+    #[arg(long)]
+    may_leave_out: bool,
     /// A shell command to run beside the tests, which must succeed too.
     #[arg(long)]
     beside: Vec<String>,
@@ -78,6 +81,7 @@ fn run(options: Run) -> Result<ExitCode> {
     jobs.extend(options.beside.into_iter().map(Job::Chore));
 
     let shows_output = options.filters.iter().any(|filter| filter == "--nocapture");
-    let queue = Queue::new(Slots::of_this_machine()?, Weights::read(&options.weights)?, &options.times, shows_output)?;
+    let manner = Manner { shows_output, may_leave_out: options.may_leave_out };
+    let queue = Queue::new(Slots::of_this_machine()?, Weights::read(&options.weights)?, &options.times, manner)?;
     Ok(if queue.run(jobs)? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 
-use crate::jobs::Job;
+use crate::jobs::{Job, MACHINE_LACKS, USED_DEFAULT_FRONT_END};
 use crate::processes::Processes;
 use crate::slots::{Lock, Slots};
 use crate::weights::{RECORD_HEADER, Weight, Weights};
@@ -26,17 +26,27 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 /// Tests have deadlines of their own. This one names a test that hangs where it has none.
 const HANG: Duration = Duration::from_secs(30 * 60);
 
+/// How results are judged and shown.
+pub struct Manner {
+    /// Of the tests that pass, too.
+    pub shows_output: bool,
+    /// A test for which the machine lacks a program is left out, and does not fail.
+    pub may_leave_out: bool,
+}
+
 pub struct Queue {
     slots: Slots,
     weights: Weights,
     record: File,
-    shows_output: bool,
+    manner: Manner,
     waiting: BTreeMap<Place, Job>,
     running: Vec<Running>,
-    /// Invariant: `queued == waiting.len() + running.len() + passed + failed.len()`.
+    /// Invariant: `queued == waiting.len() + running.len() + passed + failed.len() + left_out.len()`.
     queued: usize,
     passed: usize,
     failed: Vec<Job>,
+    /// Each after what the machine lacks for it.
+    left_out: Vec<(String, String)>,
     /// Tests that were spared their second run, since they name their front end.
     spared: usize,
     processor_seconds: f64,
@@ -53,29 +63,29 @@ struct Running {
     job: Job,
     supervisor: Child,
     slots: Vec<Lock>,
-    /// Holds the files [`OUTPUT`] and [`MARK`].
+    /// Holds the file [`OUTPUT`], and the marks that the test leaves.
     directory: TempDir,
     began: Instant,
     peak_kb: u64,
 }
 
 const OUTPUT: &str = "output";
-const MARK: &str = "used-default-front-end";
 
 impl Queue {
-    pub fn new(slots: Slots, weights: Weights, times: &Path, shows_output: bool) -> Result<Queue> {
+    pub fn new(slots: Slots, weights: Weights, times: &Path, manner: Manner) -> Result<Queue> {
         let mut record = File::create(times).with_context(|| format!("making {}", times.display()))?;
         writeln!(record, "{RECORD_HEADER}")?;
         Ok(Queue {
             slots,
             weights,
             record,
-            shows_output,
+            manner,
             waiting: BTreeMap::new(),
             running: Vec::new(),
             queued: 0,
             passed: 0,
             failed: Vec::new(),
+            left_out: Vec::new(),
             spared: 0,
             processor_seconds: 0.0,
         })
@@ -102,7 +112,10 @@ impl Queue {
             thread::sleep(POLL);
         }
 
-        assert_eq!(self.passed + self.failed.len(), self.queued, "every job that was listed has run");
+        let ended = self.passed + self.failed.len() + self.left_out.len();
+        assert_eq!(ended, self.queued, "every job that was listed has run");
+        self.left_out.sort();
+        self.left_out.iter().for_each(|(lacking, test)| println!("left out, for want of {lacking}: {test}"));
         println!("{}, in {:.1} core-minutes", self.tally(began), self.processor_seconds / 60.0);
         if self.spared > 0 {
             println!(
@@ -116,7 +129,9 @@ impl Queue {
 
     fn tally(&self, began: Instant) -> String {
         let seconds = began.elapsed().as_secs();
-        format!("[{}:{:02}] {} passed, {} failed", seconds / 60, seconds % 60, self.passed, self.failed.len())
+        let left_out =
+            if self.left_out.is_empty() { String::new() } else { format!(", {} left out", self.left_out.len()) };
+        format!("[{}:{:02}] {} passed, {} failed{left_out}", seconds / 60, seconds % 60, self.passed, self.failed.len())
     }
 
     fn weight(&self, job: &Job) -> Weight {
@@ -138,7 +153,7 @@ impl Queue {
         {
             let (_, job) = self.waiting.pop_first().expect("it was just seen");
             let directory = TempDir::with_prefix("freshet-test-")?;
-            let mut command = job.command(slots.len(), &directory.path().join(MARK));
+            let mut command = job.command(slots.len(), directory.path());
             command.stderr(File::create(directory.path().join(OUTPUT))?);
             let supervisor = command.spawn().with_context(|| format!("starting {job}"))?;
             self.running.push(Running { job, supervisor, slots, directory, began: Instant::now(), peak_kb: 0 });
@@ -172,15 +187,21 @@ impl Queue {
         let (seconds, end) = (began.elapsed().as_secs_f64(), supervisor.wait_with_output()?);
         let processor_seconds = String::from_utf8_lossy(&end.stdout).trim().parse().unwrap_or(0.0);
         let output = String::from_utf8_lossy(&fs::read(directory.path().join(OUTPUT))?).into_owned();
-        let has_passed = end.status.success() && job.has_run(&output);
-
         self.processor_seconds += processor_seconds;
+        let lacking = fs::read_to_string(directory.path().join(MACHINE_LACKS)).ok();
+        // The marker of an open bug may have taken the lack for its bug.
+        let has_passed = end.status.success() && job.has_run(&output) && lacking.is_none();
+        if let Some(lacking) = lacking.filter(|_| self.manner.may_leave_out) {
+            self.left_out.push((lacking, job.to_string()));
+            return Ok(());
+        }
+
         let result = if has_passed { "ok" } else { "failed" };
         let costs = format!("{}\t{seconds:.2}\t{processor_seconds:.2}\t{}", slots.len(), peak_kb / 1024);
         writeln!(self.record, "{}\t{}\t{result}\t{costs}", job.name(), job.front_end())?;
 
         match job.on_other_front_end() {
-            Some(again) if directory.path().join(MARK).exists() => self.push(again),
+            Some(again) if directory.path().join(USED_DEFAULT_FRONT_END).exists() => self.push(again),
             Some(_) => self.spared += 1,
             None => {}
         }
@@ -190,7 +211,7 @@ impl Queue {
             self.failed.push(job);
             return Ok(());
         }
-        if self.shows_output || matches!(job, Job::Chore(_)) {
+        if self.manner.shows_output || matches!(job, Job::Chore(_)) {
             println!("ok {job} in {seconds:.1} s\n{}", indented(&output));
         }
         self.passed += 1;

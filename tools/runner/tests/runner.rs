@@ -104,6 +104,16 @@ fn only_a_test_that_uses_the_default_front_end_runs_on_both() {
 }
 
 #[test]
+fn a_test_that_lacks_a_program_fails_unless_it_may_be_left_out() {
+    let package =
+        Package::with(&[("browser", &format!("printf chromium >\"$MACHINE_LACKS\"; {PASS}")), ("good", PASS)]);
+    assert!(!package.run(&[]).0);
+    let (has_passed, printed) = package.run(&["--may-leave-out"]);
+    assert!(has_passed && printed.contains("1 passed, 0 failed, 1 left out"), "{printed}");
+    assert!(printed.contains("left out, for want of chromium: ") && printed.contains("/e2e browser"), "{printed}");
+}
+
+#[test]
 fn the_longest_go_first_and_the_quiet_last() {
     let script = format!("echo $2 >>order; {PASS}");
     let package = Package::with(&["a_quiet", "b_short", "c_long"].map(|name| (name, script.as_str())));

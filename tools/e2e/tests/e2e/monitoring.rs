@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::harness::needs::tool;
 use crate::harness::{Node, assert_mentions, freshet, output_of, sql, wait_for};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../etc/prometheus");
@@ -86,7 +87,7 @@ async fn views_tell_of_the_whole_cluster_on_primary_and_replica() {
 #[tokio::test]
 async fn a_browser_draws_the_cluster_and_takes_no_name_for_markup() {
     let (tree, profile) = (Tree::start(MARKUP).await, TempDir::with_prefix("freshet-browser-").unwrap());
-    let mut browser = Command::new("chromium");
+    let mut browser = tool("chromium");
     browser.args(["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking"]);
     browser.args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=500"]);
     browser.arg(format!("--user-data-dir={}", profile.path().display()));
@@ -113,7 +114,7 @@ async fn every_role_has_sound_metrics_and_logs() {
         assert_eq!(node.get("/health").await.unwrap().1, "ready\n");
         let page = node.get("/metrics").await.unwrap().1;
         fs::write(&file, &page).unwrap();
-        output_of(Command::new("promtool").args(["check", "metrics"]).stdin(File::open(&file).unwrap()));
+        output_of(tool("promtool").args(["check", "metrics"]).stdin(File::open(&file).unwrap()));
         pages += &page;
     }
     let budget = "freshet_memory_budget_bytes{role=\"primary\"} 700000000\n";
@@ -159,6 +160,6 @@ async fn the_pipelines_threads_have_the_names_by_which_pressure_is_measured() {
 
 #[test]
 fn the_alert_rules_fire_when_they_should() {
-    output_of(Command::new("promtool").args(["check", "rules", "alerts.yml"]).current_dir(RULES));
-    output_of(Command::new("promtool").args(["test", "rules", "alerts.test.yml"]).current_dir(RULES));
+    output_of(tool("promtool").args(["check", "rules", "alerts.yml"]).current_dir(RULES));
+    output_of(tool("promtool").args(["test", "rules", "alerts.test.yml"]).current_dir(RULES));
 }

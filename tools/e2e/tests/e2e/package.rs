@@ -5,12 +5,16 @@ use std::process::{Command, Stdio};
 
 use tempfile::tempdir;
 
+use crate::harness::needs::tool;
 use crate::harness::{Node, assert_mentions, freshet, output_of};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 #[test]
 fn the_package_and_the_archive_have_a_program_that_runs_and_all_that_goes_with_it() {
+    for program in ["dpkg-shlibdeps", "jq"] {
+        output_of(tool(program).arg("--version"));
+    }
     let directory = tempdir().unwrap();
     let mut dist = Command::new(format!("{ROOT}/scripts/dist"));
     output_of(dist.arg(crate::harness::binary()).arg(directory.path()).env("COMPRESSION_LEVEL", "1"));

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio_postgres::error::SqlState;
 
+use crate::harness::needs::lacks;
 use crate::harness::{Node, assert_mentions, output_of, sql};
 
 const ACCOUNTS: &str = "CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
@@ -89,7 +90,7 @@ pub fn python() -> Command {
             .is_ok_and(|run| run.status.success())
     };
     let python = ["python3", "/usr/bin/python3"].into_iter().find(has_drivers);
-    Command::new(python.expect("this test needs Python's drivers: run scripts/install-dependencies test"))
+    Command::new(python.unwrap_or_else(|| lacks("Python's drivers")))
 }
 
 /// A script that uses a primary as an application would.

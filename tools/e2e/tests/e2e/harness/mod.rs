@@ -10,6 +10,7 @@ mod group;
 pub mod link;
 pub mod lockstep;
 mod machine;
+pub mod needs;
 mod node;
 mod open_bugs;
 mod pair;

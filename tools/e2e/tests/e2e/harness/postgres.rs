@@ -12,13 +12,8 @@ use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
+use super::needs::{fetched, lacks};
 use super::{DEADLINE, Ports, connect, output_of, sql, wait_for};
-
-/// Where `scripts/install-dependencies` puts a recent server, for what the system's is too old for.
-const RECENT: &str = "/opt/freshet-test-postgres/bin";
-
-/// Where it puts a server with the extensions that the system has no package for.
-const WITH_EXTENSIONS: &str = "/opt/freshet-test-extensions/bin";
 
 const SETTINGS: [&str; 7] = [
     "listen_addresses=127.0.0.1",
@@ -55,16 +50,16 @@ impl Postgres {
 
     /// The usual server if it is of this major version or later, and else the one that `make test` installs for that.
     pub async fn start_at_least(version: u32, settings: &[&str]) -> Postgres {
-        let found = [programs(), RECENT.into()].into_iter().find(|place| major_version(place) >= Some(version));
-        let missing = || panic!("this test needs PostgreSQL {version}: run scripts/install-dependencies test");
-        Postgres::start_from(found.unwrap_or_else(missing), settings).await
+        let mut places = [programs()].into_iter().chain(fetched("postgres/bin"));
+        let found = places.find(|place| major_version(place) >= Some(version));
+        Postgres::start_from(found.unwrap_or_else(|| lacks(&format!("PostgreSQL {version}"))), settings).await
     }
 
     /// The first server that has this extension: the usual one, or else one that a package has installed.
     pub async fn start_with_extension(extension: &str, settings: &[&str]) -> Postgres {
         let packaged =
             fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten().map(|it| it.path().join("bin"));
-        for programs in [programs()].into_iter().chain(packaged).chain([WITH_EXTENSIONS.into()]) {
+        for programs in [programs()].into_iter().chain(packaged).chain(fetched("extensions/bin")) {
             if major_version(&programs).is_some() {
                 let postgres = Postgres::start_from(programs, settings).await;
                 let query = format!("SELECT name FROM pg_available_extensions WHERE name = '{extension}'");
@@ -73,7 +68,7 @@ impl Postgres {
                 }
             }
         }
-        panic!("this test needs the extension {extension}: run scripts/install-dependencies test");
+        lacks(&format!("the extension {extension}"))
     }
 
     async fn start_from(programs: PathBuf, settings: &[&str]) -> Postgres {

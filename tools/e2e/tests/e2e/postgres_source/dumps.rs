@@ -4,14 +4,12 @@ use std::process::Command;
 
 use super::Trio;
 use super::promises::follow;
+use crate::harness::needs::path_with_recent_clients;
 use crate::harness::{
     Postgres, assert_mentions, assert_right_or_refused, error_of, output_of, rows_or_refusal, sql, wait_for,
 };
 
 const PAGE: &str = include_str!("../../../../../docs/tools.md");
-
-/// Where `scripts/install-dependencies` puts the client programs of PostgreSQL 18.
-const RECENT_CLIENTS: &str = "/opt/freshet-test-postgres-clients/bin";
 
 fn documented_dump(trio: &Trio) -> Command {
     let (_, section) = PAGE.split_once("## pg_dump").unwrap();
@@ -43,7 +41,7 @@ async fn the_documented_dump_works_with_the_pg_dump_of_postgresql_18() {
         INSERT INTO proteins VALUES (DEFAULT, 'MKTAYIAKQR'); CREATE VIEW lengths AS SELECT length(residues) FROM proteins";
     sql(&postgres.connect().await, schema).await;
     let trio = follow(postgres, &[]).await;
-    let path = format!("{RECENT_CLIENTS}:/usr/lib/postgresql/18/bin:{}", std::env::var("PATH").unwrap());
+    let path = path_with_recent_clients();
     let dump = output_of(documented_dump(&trio).env("PATH", &path));
     assert_mentions(&dump, &["MKTAYIAKQR", "CREATE SEQUENCE public.proteins_id_seq", "CREATE VIEW public.lengths"]);
     assert_mentions(&dump, &["setval('public.proteins_id_seq', 1, true)"]);

@@ -9,6 +9,7 @@ use tokio::process::Command;
 
 use super::promises::wait_for_log;
 use super::{ORDERS, Trio, decoder_as, source_with};
+use crate::harness::needs::tool;
 use crate::harness::{assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
 use crate::security::Secrets;
 
@@ -82,7 +83,7 @@ async fn pgbouncer_finds_them_with_its_auth_query() {
     fs::write(home.path().join("users"), "\"pooler\" \"pool\"\n").unwrap();
     // It will not run as root.
     let user = rustix::process::geteuid().is_root().then_some("--user=postgres");
-    let _pooler = Command::new("/usr/sbin/pgbouncer")
+    let _pooler = Command::from(tool("/usr/sbin/pgbouncer"))
         .arg("-q")
         .args(user)
         .arg(home.path().join("settings"))

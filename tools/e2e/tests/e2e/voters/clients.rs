@@ -8,9 +8,9 @@ use freshet_net::status::Role;
 use super::orders::shown_by;
 use super::{Cluster, run};
 use crate::clients::python;
+use crate::harness::needs::java;
 use crate::harness::{FINDING_THE_LEADER, Node, connect, wait_for, write_url};
 
-const JDBC_DRIVER: &str = "/usr/share/java/postgresql.jar";
 const JAVA_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/voters/Execute.java");
 const PYTHON_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/voters/execute.py");
 
@@ -107,7 +107,7 @@ fn psycopg(hosts: &[&Node], statement: &str) -> Command {
 
 fn jdbc(hosts: &[&Node], statement: &str) -> Command {
     let url = format!("jdbc:{}", write_url(hosts.iter().copied()));
-    let mut java = Command::new("java");
-    java.args(["-cp", JDBC_DRIVER, JAVA_CLIENT, &url, statement]);
+    let mut java = java();
+    java.args([JAVA_CLIENT, &url, statement]);
     java
 }

@@ -6,13 +6,12 @@ mod messages;
 mod pools;
 mod sessions;
 
-use std::process::Command;
-
 use tokio_postgres::Client;
 use tokio_postgres::types::{FromSql, Type};
 
 use super::Trio;
 use crate::clients::python;
+use crate::harness::needs::java;
 use crate::harness::{assert_mentions, output_of};
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/postgres_source/drivers");
@@ -75,12 +74,7 @@ async fn drivers_look_up_the_types_that_they_do_not_know() {
 
     let with_jdbc = |url: &str| {
         let url = format!("jdbc:postgresql://{}?user=freshet", url.split_once('@').unwrap().1);
-        output_of(Command::new("java").args([
-            "-cp",
-            "/usr/share/java/postgresql.jar",
-            &format!("{DIRECTORY}/Read.java"),
-            &url,
-        ]))
+        output_of(java().args([&format!("{DIRECTORY}/Read.java"), &url]))
     };
     let from_source = with_jdbc(&source);
     assert_mentions(&from_source, &["int4range", "[new, paid]"]);

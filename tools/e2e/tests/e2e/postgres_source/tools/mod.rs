@@ -4,12 +4,11 @@ use std::process::Command;
 
 use super::Trio;
 use crate::clients::python;
+use crate::harness::needs::{fetched, java, lacks, tool};
 use crate::harness::{Postgres, assert_mentions, connect, output_of, sql};
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/postgres_source/tools");
 const SHOP: &str = include_str!("shop.sql");
-/// Where `scripts/install-dependencies` puts node-postgres.
-const NODE_MODULES: &str = "/opt/freshet-test-node/node_modules";
 
 const TABLES: [&str; 7] =
     ["customers", "orders", r#"billing."Invoice Lines""#, "events", "places", "ONLY places", "billing.best"];
@@ -56,16 +55,17 @@ async fn psql_and_drivers_describe_a_replica_as_they_describe_its_source() {
     assert_mentions(&reflected, &["orders_customer_fkey", "What customers have asked for", "customer 50"]);
 
     let metadata = assert_alike(&urls, |url| {
-        let (mut java, url) = (Command::new("java"), url.replace("postgres://freshet@", "jdbc:postgresql://"));
-        java.args(["-cp", "/usr/share/java/postgresql.jar", &format!("{DIRECTORY}/Describe.java")]);
+        let (mut java, url) = (java(), url.replace("postgres://freshet@", "jdbc:postgresql://"));
+        java.arg(format!("{DIRECTORY}/Describe.java"));
         java.arg(format!("{url}?user=freshet"));
         java
     });
     assert_mentions(&metadata, &["Invoice Lines|order|2|Invoice Lines_pkey", "open_orders"]);
 
     let read = assert_alike(&urls, |url| {
-        let mut node = Command::new("node");
-        node.args([&format!("{DIRECTORY}/read.js"), url]).env("NODE_PATH", NODE_MODULES);
+        let (mut node, modules) =
+            (tool("node"), fetched("node/node_modules").unwrap_or_else(|| lacks("node-postgres")));
+        node.args([&format!("{DIRECTORY}/read.js"), url]).env("NODE_PATH", modules);
         node
     });
     assert_mentions(&read, &["C2@example.com"]);

@@ -10,10 +10,8 @@ use std::process::Command;
 use freshet_net::status::Role;
 
 use super::states::{self, States};
+use crate::harness::needs::path_with_recent_clients;
 use crate::harness::{Node, Postgres, output_of, sql, wait_for};
-
-/// Where `scripts/install-dependencies` puts the client programs of PostgreSQL 18.
-const RECENT_CLIENTS: &str = "/opt/freshet-test-postgres-clients/bin:/usr/lib/postgresql/18/bin";
 
 /// Writers wait meanwhile. A standby whose rows have been damaged never reaches the primary's state.
 pub async fn compare_standby(states: &RefCell<States>, primary: &Postgres, standby: &Postgres) {
@@ -49,7 +47,7 @@ pub async fn open_kept_copies(states: &RefCell<States>, replica: &Node) -> usize
 
 /// `spare` is an empty server, and is left so. A dump fails while a table is being copied, and is then tried again.
 pub async fn load_dump(states: &RefCell<States>, replica: &Node, spare: &Postgres) {
-    let path = format!("{RECENT_CLIENTS}:{}", std::env::var("PATH").unwrap());
+    let path = path_with_recent_clients();
     let dump = wait_for("a dump to succeed", async || {
         let mut command = tokio::process::Command::new("pg_dump");
         let output = command

@@ -9,6 +9,7 @@ use freshet_net::status::Role;
 use tempfile::TempDir;
 
 use super::super::ORDERS;
+use crate::harness::needs::tool;
 use crate::harness::{Node, Postgres, assert_mentions, output_of, sql, wait_for};
 
 /// Every password is this, and no log may show it.
@@ -71,7 +72,7 @@ impl Site {
 
     /// Runs `openssl` in the home directory.
     pub fn openssl(&self, words: &str) -> String {
-        output_of(Command::new("openssl").args(words.split(' ')).current_dir(&self.home))
+        output_of(tool("openssl").args(words.split(' ')).current_dir(&self.home))
     }
 
     /// Has `ca` sign `NAME.crt`. With no extension it is of version 1, before OpenSSL 3.2.
