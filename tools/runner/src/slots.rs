@@ -6,7 +6,7 @@
 //!
 //! A test that needs several slots gathers them as they come free, or small tests would starve it.
 //! Only the run that holds the lock `gathering` may keep some while it waits for more, so no two
-//! wait for each other.
+//! wait for each other. A run that has had its turn at that lets the others ask first.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -21,6 +21,9 @@ use crate::weights::Weight;
 /// A test that could use more cores than this still gets its work done on so many.
 const CORES_MAX: usize = 8;
 
+/// After gathering, a run asks so many times before it may gather again.
+const ASKS_BETWEEN_TURNS: u32 = 20;
+
 pub struct Slots {
     directory: PathBuf,
     cores: Vec<usize>,
@@ -28,6 +31,7 @@ pub struct Slots {
     /// Empty unless `gathering` is held.
     gathered: Vec<Lock>,
     gathering: Option<Lock>,
+    asks_until_turn: u32,
 }
 
 /// Held until it is dropped.
@@ -53,7 +57,7 @@ impl Slots {
     fn new(directory: &Path, cores: Vec<usize>, megabytes_each: u64) -> Result<Slots> {
         fs::create_dir_all(directory).with_context(|| format!("making {}", directory.display()))?;
         let (directory, megabytes_each) = (directory.to_owned(), megabytes_each.max(1));
-        Ok(Slots { directory, cores, megabytes_each, gathered: Vec::new(), gathering: None })
+        Ok(Slots { directory, cores, megabytes_each, gathered: Vec::new(), gathering: None, asks_until_turn: 0 })
     }
 
     pub fn count(&self) -> usize {
@@ -77,10 +81,13 @@ impl Slots {
         }
         if taken.len() >= needed {
             taken.truncate(needed);
-            self.gathering = None;
+            if self.gathering.take().is_some() {
+                self.asks_until_turn = ASKS_BETWEEN_TURNS;
+            }
             return Ok(Some(taken));
         }
-        if needed > 1 && self.gathering.is_none() {
+        self.asks_until_turn = self.asks_until_turn.saturating_sub(1);
+        if needed > 1 && self.gathering.is_none() && self.asks_until_turn == 0 {
             self.gathering = self.try_lock("gathering")?;
         }
         if self.gathering.is_some() {
@@ -142,6 +149,22 @@ mod tests {
         assert!(second.try_take(3).unwrap().is_none());
         assert_eq!(first.try_take(3).unwrap().unwrap().len(), 3);
         assert_eq!(second.try_take(3).unwrap().unwrap().len(), 3);
+    }
+
+    #[test]
+    fn runs_of_large_tests_take_turns() {
+        let (_directory, [mut first, mut second]) = runs([0..2, 0..2]);
+        let running = first.try_take(2).unwrap().unwrap();
+        assert!(first.try_take(2).unwrap().is_none());
+        drop(running);
+        let mut running = first.try_take(2).unwrap().unwrap();
+        while let Some(slot) = running.pop() {
+            assert!(first.try_take(2).unwrap().is_none());
+            assert!(second.try_take(2).unwrap().is_none());
+            drop(slot);
+        }
+        assert!(first.try_take(2).unwrap().is_none());
+        assert!(second.try_take(2).unwrap().is_some());
     }
 
     #[test]
