@@ -69,6 +69,16 @@ weights:
 	target/release/freshet-runner weights $(TIMES) > target/weights.tsv
 	mv target/weights.tsv tools/runner/weights.tsv
 
+## The checks of the documents and of the tree's layout alone. They build nothing of the product.
+.PHONY: documents journal
+LAYOUT_FLAGS := --quiet --locked --package freshet-layout --lib --config profile.dev.opt-level=1 --config profile.dev.debug=false
+documents:
+	cargo test $(LAYOUT_FLAGS)
+
+## Writes the journal's indexes and the known issues anew, from the journal's files. This also ends a merge conflict in them.
+journal:
+	RECORD=1 cargo test $(LAYOUT_FLAGS) indexes::
+
 ## The dependencies' licences, sources and duplicate versions. Installing the tool takes some minutes.
 deny:
 	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny@0.22.3
@@ -108,7 +118,7 @@ differential: build
 
 ## Kills nodes of each release with jobs open, and upgrades them. It first builds each release from git, which
 ## takes as long as any first build, unless you have their binaries: make upgrade OLD_FRESHET=/usr/bin/freshet
-RELEASES := 1c593c10 154e4b65
+RELEASES := 1c593c10 154e4b65 794afb5a
 OLD_FRESHET ?= $(RELEASES:%=target/releases/%/freshet)
 upgrade: build $(OLD_FRESHET)
 	@scripts/install-dependencies test
