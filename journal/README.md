@@ -266,6 +266,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [370](370-a-fresh-copy-over-a-long-link.md) A fresh copy over a long link
 - [371](371-what-ranges-left-open.md) What copies in ranges had left open
 - [385](385-beside-the-translator.md) Work beside the translator's thread
+- [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 
 ## Security
 
@@ -336,6 +337,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [430](430-the-last-outside-check.md) The last outside check before 0.2.0
 - [443](443-a-restart-after-every-frame.md) A restart after every frame
 - [446](446-a-stricter-oracle.md) A stricter oracle
+- [500](500-one-queue-for-all-tests.md) One queue for all tests
 
 ## Accounts
 

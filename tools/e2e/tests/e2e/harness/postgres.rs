@@ -249,7 +249,7 @@ impl Drop for Postgres {
     }
 }
 
-/// A process's first server gets a copy of a directory that `initdb` made earlier, at a fifth of the cost. Its others
+/// A process's first server gets a copy of a directory that `initdb` made earlier, at a tenth of the cost. Its others
 /// must differ from that one in their system identifier, so they get their own.
 fn make_data_directory(programs: &Path, data: &Path) {
     static IS_FIRST: AtomicBool = AtomicBool::new(true);
