@@ -59,11 +59,7 @@ async fn a_job_that_is_older_than_the_slot_is_read_again_beside_one_that_resumes
         }
         trio.catch_up(&trio.replica).await;
         // No job gets a bookmark while an older one is being read again.
-        wait_for("the backlog", async || {
-            let log = trio.decoder.log();
-            (log.rfind("reading the open jobs again") <= log.rfind("jobs have been read again")).then_some(())
-        })
-        .await;
+        trio.wait_for_backlog().await;
         let job = trio.begin(&events(1, 1000)).await;
         trio.pass_rounds(2).await;
         trio.reconnect().await;

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
 
 use super::super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, sql};
+use crate::harness::{Node, sql, wait_for};
 
 /// It goes out of line.
 const LONG: &str = "(SELECT string_agg(md5(g || ' ' || n), '') FROM generate_series(1, 300) n)";
@@ -33,8 +33,29 @@ impl Trio {
         let written = || std::fs::metadata(self.decoder.data.join("stream/checkpoint")).unwrap().modified().unwrap();
         for _ in 0..2 {
             let before = written();
-            crate::harness::wait_for("a checkpoint", async || (written() != before).then_some(())).await;
+            wait_for("a checkpoint", async || (written() != before).then_some(())).await;
         }
+    }
+
+    /// Waits until the decoder's last session has read the older jobs again, if it had to.
+    pub(super) async fn wait_for_backlog(&self) {
+        wait_for("the backlog", async || {
+            let log = self.decoder.log();
+            (log.rfind("reading the open jobs again") <= log.rfind("jobs have been read again")).then_some(())
+        })
+        .await;
+    }
+
+    /// Waits until the replica has all that survives of the only open job. Commits do not wait for that.
+    async fn wait_for_whole_spool(&self) {
+        let surviving_bytes = async |node: &Node| {
+            node.status().await.open_transactions.first().map(|job| job.received_bytes - job.cut_bytes)
+        };
+        self.wait_for_backlog().await;
+        wait_for("the job's spool", async || {
+            (surviving_bytes(&self.replica).await? == surviving_bytes(&self.decoder).await?).then_some(())
+        })
+        .await;
     }
 
     pub(super) fn resumptions(&self) -> usize {
@@ -59,6 +80,7 @@ async fn a_job_keeps_its_staged_rows_through_a_reconnect_a_restart_and_a_lost_di
     sql(&job, &format!("ROLLBACK TO b; UPDATE orders g SET note = 'changed' WHERE id % 7 = 0; {fourth}")).await;
     trio.decoder.restart().await;
     trio.catch_up(&trio.replica).await;
+    trio.wait_for_whole_spool().await;
     trio.decoder.wipe();
     trio.decoder.restart().await;
 
