@@ -63,7 +63,7 @@ impl Command {
     /// The settings that keep the allocator within a small budget, at some cost in speed.
     pub fn allocator_settings(&self) -> &'static [&'static str] {
         match self {
-            Command::Decoder(args) if args.is_cramped() => &["dirty_decay_ms:0"],
+            Command::Decoder(args) if args.is_cramped() => &["narenas:1", "dirty_decay_ms:0"],
             // With one arena, each thread reuses what the others have freed. Giving every block
             // back at once would make reports three times as slow (journal 309).
             Command::Replica(args) if args.is_cramped() => &["narenas:1", "dirty_decay_ms:100"],
