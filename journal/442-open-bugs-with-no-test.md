@@ -27,6 +27,7 @@ Each was seen on real processes. The causes are by reading.
 - A clean stop took 16 s, on a loaded machine, to store the last rows of 150 tables that had just been set aside.
 - `freshet backup` took 46 s of a core for 2,000 views. `pg_dump` of a replica leaves out unlogged rows in silence, and fails with `--quote-all-identifiers` or beside a user mapping.
 - While a job locks a table, unrelated DDL makes that table's views and SQL functions `55006` until the job ends.
+- 1,200 clients that each asked for 77 MB of rows and read none took a primary with 256 MB to 336. Each is counted at 24 kB, and holds about 130: an unsent batch, and two pieces of its answer. A test would need gigabytes of sockets' buffers.
 
 ## Only by reading
 

@@ -336,6 +336,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [430](430-the-last-outside-check.md) The last outside check before 0.2.0
 - [443](443-a-restart-after-every-frame.md) A restart after every frame
 - [446](446-a-stricter-oracle.md) A stricter oracle
+- [505](505-failures-by-chance.md) Why tests failed by chance
 
 ## Accounts
 

@@ -324,6 +324,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row could take a long value of another table](row-takes-the-long-value-of-another-table.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
+- **Open:** [Rows that PostgreSQL's `CLUSTER` loses stay on replicas](rows-that-cluster-loses-stay-on-replicas.md)
 - Fixed: [Rows with an `interval(3)` were refused](rows-with-an-interval-of-a-precision-are-refused.md)
 - Fixed: [A safe cast was refused for the word `unknown`](safe-cast-fails-for-the-word-unknown.md)
 - Fixed: [As a leader was deposed, `ROLLBACK TO` said that an existing savepoint did not exist](savepoint-vanishes-at-failover.md)
@@ -753,6 +754,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A filter beneath a sort or an aggregate gathered long rows once another arm had given rows](aggregates-in-a-union-gather-long-rows.md)
 - Fixed: [The batches of an answer that is on its way were outside the budget](answers-on-their-way-are-not-counted.md)
 - **Open:** [Bulk DDL that has many tables judged again at each commit stalls replicas for half a minute](bulk-ddl-stalls-replicas.md)
+- Fixed: [A catalog that was read in parts was sorted again for each part](catalog-in-parts-is-sorted-for-each.md)
 - Fixed: [Wide rows that UPDATE or VALUES computed took a primary over `--memory`](computed-wide-rows-are-not-counted.md)
 - Fixed: [Rows of 1 MB took a decoder of PostgreSQL beyond the least `--memory`](copying-wide-rows-exceeds-least-memory.md)
 - Fixed: [A crash just after a checkpoint could cost a copy of all tables on older minor versions](crash-after-a-checkpoint-costs-a-copy-of-all-tables.md)
@@ -859,6 +861,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas showed nothing new while temporary tables were being made](temporary-tables-stop-replicas.md)
 - Fixed: [Many tenants' functions made every commit late, for good](tenants-functions-make-every-commit-late.md)
 - **Open:** [Two failovers within one file of archived WAL cost a copy of all tables](two-failovers-with-archiving-cost-a-copy.md)
+- Fixed: [Clients that had stopped reading kept two half-empty buffers each](unread-replies-keep-spare-buffers.md)
 - Fixed: [Unsent pages of the catalog took a small decoder over its budget](unsent-catalog-pages-overrun-a-small-decoder.md)
 - Fixed: [`ANALYZE` or `ALTER INDEX` before `REINDEX CONCURRENTLY` cost a copy while the catalog was polled](upkeep-before-reindex-concurrently-costs-a-copy.md)
 - **Open:** [Long values that are computed within an expression take a node over its budget](values-within-expressions-exceed-memory.md)

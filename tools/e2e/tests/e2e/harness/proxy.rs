@@ -15,6 +15,8 @@ pub enum Habit {
     ClosesAfterSilence(Duration),
     /// As some poolers do, which take every connection for an ordinary one.
     DropsReplication,
+    /// Closes the first connection that has been sent so many bytes, and no later one.
+    ClosesOnceAfter { answer_bytes: usize },
 }
 
 pub struct Proxy {
@@ -36,7 +38,7 @@ impl Proxy {
         Proxy { address, closed, _relay: relay }
     }
 
-    /// How many connections it has closed for their silence.
+    /// How many connections it has closed.
     pub fn closed(&self) -> u32 {
         self.closed.load(Relaxed)
     }
@@ -51,9 +53,16 @@ async fn carry(mut client: TcpStream, server: String, habit: Habit, closed: Arc<
             server.write_all(&startup_without_replication(&mut client).await?).await?;
             Duration::MAX
         }
+        Habit::ClosesOnceAfter { .. } => Duration::MAX,
     };
     let (mut up, mut down) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+    let mut answered_bytes = 0;
     loop {
+        if matches!(habit, Habit::ClosesOnceAfter { answer_bytes } if answered_bytes >= answer_bytes)
+            && closed.compare_exchange(0, 1, Relaxed, Relaxed).is_ok()
+        {
+            return Ok(());
+        }
         tokio::select! {
             read = client.read(&mut up) => match read? {
                 0 => return Ok(()),
@@ -61,7 +70,10 @@ async fn carry(mut client: TcpStream, server: String, habit: Habit, closed: Arc<
             },
             read = server.read(&mut down) => match read? {
                 0 => return Ok(()),
-                length => client.write_all(&down[..length]).await?,
+                length => {
+                    client.write_all(&down[..length]).await?;
+                    answered_bytes += length;
+                }
             },
             () = tokio::time::sleep(silence_max) => {
                 closed.fetch_add(1, Relaxed);

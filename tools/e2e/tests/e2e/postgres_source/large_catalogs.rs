@@ -1,7 +1,8 @@
 //! In a large catalog, the decoder reads again only what has changed. It must miss nothing.
 
 use super::{ORDERS, Trio};
-use crate::harness::{assert_mentions, rows_or_refusal, sql, wait_for};
+use crate::harness::proxy::{Habit, Proxy};
+use crate::harness::{Postgres, assert_mentions, freshet, output_of, rows_or_refusal, sql, wait_for};
 
 /// Enough relations for those before them to be watched in buckets, and mirrored in other shards than those after.
 pub(super) fn padding(prefix: &str) -> String {
@@ -108,4 +109,25 @@ async fn a_mirrored_text_follows_the_names_of_objects_that_are_far_from_its_own(
         let wanted = trio.run(&sorted).await;
         wait_for(migration, async || (trio.read(&sorted).await == wanted).then_some(())).await;
     }
+}
+
+/// The catalog's statistics are from before these tables, as after any large migration.
+#[tokio::test]
+async fn a_reading_in_parts_does_not_have_the_source_sort_the_later_parts_for_each() {
+    let settings = ["wal_level=logical", "log_statement=all", "log_temp_files=0", "work_mem=1MB"];
+    let postgres = Postgres::start_with(&settings).await;
+    let (source, columns) = (postgres.connect().await, String::from_iter((0..1000).map(|n| format!(", c{n:060} int"))));
+    for n in 0..20 {
+        sql(&source, &format!("CREATE TABLE t{n} (id int PRIMARY KEY{columns})")).await;
+    }
+    let proxy = Proxy::to(&postgres.address, Habit::ClosesOnceAfter { answer_bytes: 1 << 20 }).await;
+    let mut check = freshet();
+    check.args(["source", "check", "--source", &format!("postgres://freshet@{}/postgres", proxy.address)]);
+    tokio::task::spawn_blocking(move || output_of(&mut check)).await.unwrap();
+
+    // A part is far smaller than `work_mem`, so only a sort of many needs a file.
+    let (log, is_part) = (postgres.log(), |statement: &str| statement.contains("ROWS WITH TIES"));
+    assert!(is_part(&log), "the catalog was read whole");
+    let mut spills = log.lines().zip(log.lines().skip(1)).filter(|(line, _)| line.contains("temporary file"));
+    assert_eq!(spills.find(|(_, statement)| is_part(statement)), None);
 }

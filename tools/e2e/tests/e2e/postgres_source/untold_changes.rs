@@ -99,3 +99,22 @@ async fn a_comment_and_an_index_are_in_the_catalog_with_their_commit() {
     )
     .await;
 }
+
+/// PostgreSQL 15 keeps none of these rows. A server that keeps them must be followed too.
+#[tokio::test]
+async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
+    let trio = Trio::start(ORDERS).await;
+    trio.assert_returns("orders").await;
+    trio.run(
+        "BEGIN; INSERT INTO orders SELECT generate_series(1, 10);
+         SAVEPOINT edit; UPDATE orders SET note = 'undone'; ROLLBACK TO edit; CLUSTER orders USING orders_pkey; COMMIT",
+    )
+    .await;
+    let is_kept = trio.run("SELECT count(*) FROM orders").await == ["10"];
+    if is_kept {
+        return trio.assert_returns("orders").await;
+    }
+    // A decoder that polls the catalog may copy the table, which mends it.
+    let shows = Shows::SometimesSaying("the number of rows");
+    expect_failure("rows-that-cluster-loses-stay-on-replicas", shows, trio.assert_returns("orders")).await;
+}
