@@ -338,6 +338,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [443](443-a-restart-after-every-frame.md) A restart after every frame
 - [446](446-a-stricter-oracle.md) A stricter oracle
 - [500](500-one-queue-for-all-tests.md) One queue for all tests
+- [505](505-failures-by-chance.md) Why tests failed by chance
 
 ## Accounts
 
