@@ -3,7 +3,6 @@
 pub(crate) mod collations;
 pub(crate) mod currency;
 pub(crate) mod fingerprint;
-pub(crate) mod flood;
 mod hidden_defaults;
 pub(crate) mod large_objects;
 pub(crate) mod mirror;

@@ -8,7 +8,6 @@
 
 pub(crate) mod gatherer;
 pub(crate) mod long_defaults;
-pub(crate) mod new_fields;
 mod pacing;
 pub(crate) mod prober;
 mod replay_gate;

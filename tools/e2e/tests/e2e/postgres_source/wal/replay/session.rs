@@ -1,5 +1,5 @@
 //! Drives the real translator and reader of the WAL over a recording, in the order in which
-//! `session/{mod,wal_feed,streaming}.rs` of the crate `postgres` drive them over a server.
+//! `session/{mod,streaming,feed/wal/mod}.rs` of the crate `postgres` drive them over a server.
 
 use freshet_pgwal::pages::Pages;
 use freshet_translate::following::{CatalogReading, Follower};

@@ -19,7 +19,7 @@ const BYTES_PER_WAL_BYTE_MAX: u64 = 2;
 const CHANGES_MIN: u64 = 64;
 
 /// What has been translated since the stream was last current, or last weighed.
-pub(crate) struct FloodWatch {
+pub(super) struct FloodWatch {
     current_at: Instant,
     wal_bytes: u64,
     sent_bytes: u64,

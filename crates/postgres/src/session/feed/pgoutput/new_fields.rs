@@ -11,7 +11,7 @@ use crate::connection::{Connection, array};
 ///
 /// Adding a field raises `relnatts` in the type's row of `pg_class`, and dropping one never lowers it.
 /// Until that update commits, other sessions see the old row, with the updater in its `xmax`.
-pub(crate) async fn ask(sql: &mut Connection, known: &FieldCounts, writers: &[SourceXid]) -> Result<Fields> {
+pub(super) async fn ask(sql: &mut Connection, known: &FieldCounts, writers: &[SourceXid]) -> Result<Fields> {
     let relations: Vec<Oid> = known.keys().copied().collect();
     let query = format!(
         "SELECT coalesce(json_agg(json_build_array(oid::int8, relnatts, xmax::text::int8)), '[]')

@@ -20,9 +20,9 @@ use freshet_translate::{Budget, SourceSnapshot};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::Session;
 use crate::catalog::{self, SNAPSHOT, currency};
 use crate::connection::{Connection, in_time, wal};
+use crate::session::Session;
 use crate::walsender::Sender;
 use crate::{Interruption, Result, Source};
 

@@ -1,21 +1,33 @@
-//! The [`WalReader`] and its second connection. That carries the backlog until it has caught up, and
-//! then the catalogs' pages for [joining](super::joining).
+//! The feed of a physical slot: the [`WalReader`] and its second connection. That carries the backlog
+//! until it has caught up, and then the catalogs' pages for [`joining`].
+
+mod flood;
+mod joining;
+mod side_readings;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
+use flood::FloodWatch;
 use freshet_env::{Priority, Task};
-use freshet_translate::{Resumed, ResumingJobs, Translator, WalLane, WalReader};
+use freshet_translate::{Awaited, Resumed, ResumingJobs, Translator, WalLane, WalNeed, WalReader};
 use freshet_types::{Lsn, SourcePosition};
 use futures::future::OptionFuture;
-use tokio::sync::{mpsc, oneshot, watch};
+use joining::{Circumstances, Joining, Step};
+use side_readings::SideReadings;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::Instant;
 use tracing::{info, warn};
 
-use super::joining::{Circumstances, Joining, Step};
-use super::{Session, SessionStatus};
+use super::{Feed, Opening, Started};
+use crate::catalog::poller::CatalogPoller;
 use crate::catalog::{SNAPSHOT, texts};
 use crate::connection::{Connection, wal};
+use crate::session::translation::Translation;
+use crate::session::{Session, SessionStatus};
 use crate::slot::Slot;
 use crate::walsender::gatherer::Gatherer;
 use crate::walsender::{self, Sender, xact_status};
@@ -25,8 +37,8 @@ use crate::{Interruption, Result};
 const REJOIN_PAUSE_MIN: Duration = Duration::from_millis(250);
 const REJOIN_PAUSE_MAX: Duration = Duration::from_secs(600);
 
-pub(super) struct WalFeed {
-    pub reader: WalReader,
+struct WalFeed {
+    reader: WalReader,
     backlog: Option<Backlog>,
     status: Arc<SessionStatus>,
     circumstances: Circumstances,
@@ -35,6 +47,9 @@ pub(super) struct WalFeed {
     join_pause: Duration,
     /// It has arrived, and has not been taken.
     step: Option<Result<Step>>,
+    /// Tells the poller to stop, since the catalog comes from the WAL from now on.
+    handed_over: Arc<Notify>,
+    flood: FloodWatch,
 }
 
 struct Backlog {
@@ -45,9 +60,55 @@ struct Backlog {
     _task: Task,
 }
 
+pub(super) async fn start<'a>(opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
+    let (Opening { mut slot, confirmed, for_poller }, session, mailbox) = (opening, to.session, to.mailbox);
+    let mut poller = CatalogPoller::start(&session.source, for_poller, to.translator.log.catalog(), mailbox).await?;
+    let currency = poller.share_currency(&mut slot.connection).await?;
+    let (sender, feed) =
+        WalFeed::start(session, slot, &mut to.outlet.sql, &mut to.translator, confirmed, &currency).await?;
+    let handed_over = feed.handed_over.clone();
+    let reading_catalog = Box::pin(async move {
+        tokio::select! {
+            // The poller must deliver nothing more.
+            biased;
+            () = handed_over.notified() => SideReadings::run(&session.source, mailbox).await,
+            ended = poller.run() => ended,
+        }
+    });
+    Ok(Started { feed: Box::new(feed), sender, currency, reading_catalog })
+}
+
+#[async_trait]
+impl Feed for WalFeed {
+    async fn translate(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()> {
+        self.read(messages, to).await?;
+        if to.translator.is_following_catalog() {
+            return Ok(());
+        }
+        self.join(to.session, &to.translator, &mut to.outlet.sql).await?;
+        // The poller runs in this task, so it delivers nothing between these steps.
+        to.learn_catalog();
+        self.reader.hand_over(&mut to.translator);
+        if to.translator.is_following_catalog() {
+            info!("the catalog is taken from the WAL from now on");
+            self.joining = None;
+            self.handed_over.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn await_input(&mut self) -> Result<()> {
+        self.await_backlog().await
+    }
+
+    fn note_current(&mut self, at: Instant) {
+        self.flood.note_current(at);
+    }
+}
+
 impl WalFeed {
     /// Also returns the slot's connection, which carries the live lane. `currency` is the schemas' `lc_monetary`.
-    pub async fn start(
+    async fn start(
         session: &Session,
         slot: Slot<'_>,
         sql: &mut Connection,
@@ -102,12 +163,48 @@ impl WalFeed {
                 joining: None,
                 join_pause: Duration::ZERO,
                 step: None,
+                handed_over: Arc::default(),
+                flood: FloodWatch::since(Instant::now()),
             },
         ))
     }
 
+    /// Translates all that has arrived on either lane.
+    async fn read(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()> {
+        let mut messages = messages.into_iter();
+        loop {
+            let (version, position) = (to.translator.log.catalog_version(), to.translator.log.position());
+            let need = self.reader.read(&mut to.translator);
+            let log = &to.translator.log;
+            if need.is_ok() && log.catalog_version() != version && to.translator.is_following_catalog() {
+                self.flood.check(log.catalog_version() - version, log.position().0 - position.0)?;
+            }
+            match need {
+                Ok(WalNeed::Catalog(Awaited::Texts)) => self.fetch_texts(&mut to.outlet.sql).await?,
+                Ok(WalNeed::Catalog(awaited)) => {
+                    to.mailbox.has_catalog_changed.fetch_or(awaited == Awaited::Reading, Relaxed);
+                    to.await_reading().await?;
+                }
+                Ok(WalNeed::Room) => {}
+                Ok(WalNeed::Bytes(_)) if self.push_backlog()? => {}
+                Ok(WalNeed::Bytes(WalLane::Backlog)) => {
+                    to.outlet.meanwhile(&mut to.translator.log, self.await_backlog()).await??;
+                }
+                Ok(WalNeed::Bytes(WalLane::Live)) => match messages.next() {
+                    Some(message) => {
+                        self.flood.note_wal(message.len());
+                        self.reader.push(WalLane::Live, message)?;
+                    }
+                    None => return Ok(()),
+                },
+                Err(interruption) => return to.outlet.send(&mut to.translator.log).await.and(Err(interruption)),
+            }
+            to.send_if_full().await?;
+        }
+    }
+
     /// Gives the reader the next message of the backlog, if one has arrived.
-    pub fn push_backlog(&mut self) -> Result<bool> {
+    fn push_backlog(&mut self) -> Result<bool> {
         if self.backlog.take_if(|_| !self.reader.has_backlog()).is_some() && self.joining.is_none() {
             info!("the open jobs have been read again");
         }
@@ -117,7 +214,7 @@ impl WalFeed {
 
     /// Waits for more of the backlog, or for a step of joining. Call this only once
     /// [`WalFeed::push_backlog`] has no more. Loses nothing if it is cancelled.
-    pub async fn await_backlog(&mut self) -> Result<()> {
+    async fn await_backlog(&mut self) -> Result<()> {
         let backlog = self.backlog.as_mut().filter(|_| self.reader.takes_backlog());
         let joining = self.joining.as_mut().filter(|_| self.step.is_none());
         tokio::select! {
@@ -133,7 +230,7 @@ impl WalFeed {
 
     /// Takes joining a step further, unless the catalog comes from the WAL already. All that has arrived
     /// must have been translated.
-    pub async fn join(&mut self, session: &Session, translator: &Translator, sql: &mut Connection) -> Result<()> {
+    async fn join(&mut self, session: &Session, translator: &Translator, sql: &mut Connection) -> Result<()> {
         if self.joining.is_none() && !self.reader.has_backlog() {
             self.joining = Some(Joining::start(session, self.circumstances.clone(), self.join_pause));
         }
@@ -158,14 +255,8 @@ impl WalFeed {
         self.fetch_texts(sql).await
     }
 
-    /// Has the feeder take the poller's place if it can, as [`WalReader::hand_over`] says.
-    pub fn hand_over(&mut self, translator: &mut Translator) {
-        self.reader.hand_over(translator);
-        self.joining.take_if(|_| translator.is_following_catalog());
-    }
-
     /// Has the server print the expressions that the feeder lacks. Usually there are none.
-    pub async fn fetch_texts(&mut self, sql: &mut Connection) -> Result<()> {
+    async fn fetch_texts(&mut self, sql: &mut Connection) -> Result<()> {
         while let Some(feeder) = self.reader.feeder().filter(|feeder| !feeder.wanted_texts().is_empty()) {
             let outcome = texts::read(sql, feeder.wanted_texts()).await;
             sql.settle(outcome).await?.into_iter().for_each(|texts| feeder.learn_texts(texts));

@@ -1,0 +1,69 @@
+//! The one seam between a session and its front end. A [`Feed`] turns its sender's messages into
+//! calls of the translator, and decides how the source's catalog is read beside them.
+//!
+//! | Front end | Its sender gives | The catalog comes from |
+//! |---|---|---|
+//! | [`pgoutput`] | decoded changes | polling |
+//! | [`wal`] | the physical WAL | that WAL, once it has been read with SQL |
+//!
+//! The [loop](super::streaming) that drives a feed is the same for both.
+
+mod pgoutput;
+mod wal;
+
+use std::convert::Infallible;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_types::Lsn;
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+
+use super::translation::Translation;
+use crate::catalog::poller::PollerConnection;
+use crate::slot::Slot;
+use crate::walsender::Sender;
+use crate::{FrontEnd, Result};
+
+/// What a front end does while its session streams.
+#[async_trait]
+pub(super) trait Feed: Send {
+    /// Translates these messages of the slot's sender, and any other input that has arrived.
+    /// There may be no message.
+    async fn translate(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()>;
+
+    /// Waits for input from elsewhere than the slot's sender. Loses nothing if it is cancelled.
+    async fn await_input(&mut self) -> Result<()> {
+        std::future::pending().await
+    }
+
+    /// Notes that the stream has every commit from before this moment.
+    fn note_current(&mut self, _at: Instant) {}
+}
+
+/// What a feed starts from.
+pub(super) struct Opening<'a> {
+    pub slot: Slot<'a>,
+    /// How far the slot has been confirmed.
+    pub confirmed: Lsn,
+    pub for_poller: PollerConnection,
+}
+
+/// A feed, and what must run beside it.
+pub(super) struct Started<'a> {
+    pub feed: Box<dyn Feed>,
+    /// The slot's connection, which has begun to stream.
+    pub sender: Sender,
+    /// The `lc_monetary` that the tables' schemas have.
+    pub currency: String,
+    /// Fills the mailbox with readings of the catalog. It must run in the feed's own task.
+    pub reading_catalog: BoxFuture<'a, Result<Infallible>>,
+}
+
+/// Starts the source's front end.
+pub(super) async fn start<'a>(opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
+    match to.session.source.front_end() {
+        FrontEnd::Pgoutput => pgoutput::start(opening, to).await,
+        FrontEnd::Wal => wal::start(opening, to).await,
+    }
+}

@@ -1,0 +1,81 @@
+//! The feed of a logical slot. The source decodes its WAL, and the catalog is polled throughout.
+//! What `pgoutput` leaves in doubt, the translator asks, and this finds out with SQL.
+
+mod new_fields;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_translate::pgoutput::{Message, Parser};
+use freshet_translate::{Question, Translator};
+
+use super::{Feed, Opening, Started};
+use crate::Result;
+use crate::catalog::poller::CatalogPoller;
+use crate::session::Session;
+use crate::session::translation::Translation;
+use crate::walsender::xact_status;
+
+#[derive(Default)]
+struct PgoutputFeed {
+    parser: Parser,
+}
+
+pub(super) async fn start<'a>(opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
+    let (Opening { mut slot, confirmed, for_poller }, Session { source, status, .. }) = (opening, to.session);
+    let mut poller = CatalogPoller::start(source, for_poller, to.translator.log.catalog(), to.mailbox).await?;
+    let currency = poller.share_currency(&mut slot.connection).await?;
+    status.slot.sender_room.give(&mut slot.connection, source, slot.holder).await?;
+    let sender = slot.start(to.translator.resume_at(confirmed), status.sender_failures.allow_streaming()).await?;
+    Ok(Started { feed: Box::new(PgoutputFeed::default()), sender, currency, reading_catalog: Box::pin(poller.run()) })
+}
+
+#[async_trait]
+impl Feed for PgoutputFeed {
+    async fn translate(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()> {
+        let parsed = messages.iter().map(|bytes| Ok(self.parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
+        let mut messages = &parsed[..];
+        to.translator.forget_statuses();
+        while let [message, rest @ ..] = messages {
+            match to.translator.take(message) {
+                Ok(None) => messages = rest,
+                Ok(Some(question)) => answer(question, rest, to).await?,
+                Err(interruption) => return to.outlet.send(&mut to.translator.log).await.and(Err(interruption)),
+            }
+            to.send_if_full().await?;
+        }
+        Ok(())
+    }
+}
+
+/// One round trip also settles the subtransactions of the messages that are still `to_come`.
+async fn answer(question: Question, to_come: &[Message<'_>], to: &mut Translation<'_>) -> Result<()> {
+    let Translation { translator, outlet, .. } = to;
+    let later_writers =
+        to_come.iter().filter_map(|it| if let Message::Change(subxid, ..) = it { *subxid } else { None });
+    match question {
+        Question::Fields { table, writer, known } => {
+            let mut writers: Vec<_> = [writer].into_iter().chain(later_writers).collect();
+            writers.dedup();
+            translator.learn_fields(table, new_fields::ask(&mut outlet.sql, &known, &writers).await?);
+        }
+        Question::Statuses(mut subxids) => {
+            subxids.extend(later_writers);
+            subxids.dedup();
+            translator.learn_statuses(xact_status::so_far(&mut outlet.sql, &subxids).await?);
+        }
+        Question::Outcome { xid, subxids } => {
+            translator.learn_outcome(xid, xact_status::after_commit(&mut outlet.sql, xid, &subxids).await?);
+        }
+        Question::Catalog => to.await_reading().await?,
+        Question::Table(oid) => {
+            let fresh = to.mailbox.first_to_come();
+            while to.translator.readings.latest.number < fresh {
+                to.await_reading().await?;
+            }
+            let Translator { log, tables, readings, .. } = &mut to.translator;
+            readings.feed_up_to_table(log, tables, oid);
+            to.copies.start_if_new(oid, &mut to.translator).await;
+        }
+    }
+    Ok(())
+}
