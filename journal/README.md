@@ -268,6 +268,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [385](385-beside-the-translator.md) Work beside the translator's thread
 - [450](450-the-ordinary-failover.md) The ordinary failover
 - [451](451-who-confirms-a-wait.md) Who confirms a wait
+- [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 
 ## Security
 
@@ -338,6 +339,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [430](430-the-last-outside-check.md) The last outside check before 0.2.0
 - [443](443-a-restart-after-every-frame.md) A restart after every frame
 - [446](446-a-stricter-oracle.md) A stricter oracle
+- [500](500-one-queue-for-all-tests.md) One queue for all tests
+- [505](505-failures-by-chance.md) Why tests failed by chance
 
 ## Accounts
 
