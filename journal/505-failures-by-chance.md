@@ -16,6 +16,7 @@ Each was provoked by running copies of it on a few cores, or measured from outsi
 | `wal::new_files::rows_that_move_by_whole_pages_are_kept` | Its set-up had `COPY` write a row to `mkdir`, which may have ended: a broken pipe in 2 runs of 24 | The set-up |
 | `wal::restarts::a_job_that_is_older_than_the_slot…` | No bookmark is left while an older job is read again, and it did not wait for that. By reading | The set-up |
 | `wal::resuming::a_job_keeps_its_staged_rows…` | It wiped the decoder before the replica need have had the last bookmark. A decoder also fetches spools for only 1.5 s, by design. By reading: 8 runs of 8 passed | The set-up, and the quiet lane |
+| `recovery::so_does_the_only_replica_while_a_fresh_copy…` | A decoder that retains little holds its first copy for 5 s, and the replica is started only then. A slow start costs a copy more. By reading, after one failure; `copies::a_new_replica_takes…` counts alike | The quiet lane |
 | `upheaval` | [PostgreSQL's `CLUSTER` loses rows](bugs/rows-that-cluster-loses-stay-on-replicas.md) after a rollback to a savepoint | The load, and a test of its own |
 | `odd_catalogs::a_second_decoder_stands_by…` | Starvation: 12 s alone, and once 107 | Fair time, below |
 
