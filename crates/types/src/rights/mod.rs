@@ -2,7 +2,7 @@
 //!
 //! These are rows beside the [settings](crate::settings), and commit with the change of the tables that they
 //! belong to. So no snapshot shows a commit from after a `REVOKE` together with the rights from before it.
-//! The roles and the schemas have one row each, and each relation has its own.
+//! The roles and the schemas are one value each, and each relation has its own row.
 //!
 //! A decoder that polls knows only between which commits a change lies. It sends the new rights at the
 //! first of those, and lists their objects as [changing](Changing) until the last.
