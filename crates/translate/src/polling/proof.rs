@@ -44,6 +44,8 @@ pub fn doubt_of_values(before: &TableSchema, after: &TableSchema, is_rewritten: 
         "the index of its key may have been switched off for a while"
     } else if after.key.is_empty() && !after.is_keyed_by_place() && has_other_whole_rows(before, after) {
         "it has no key, and its columns have changed"
+    } else if is_rewritten && may_have_dropped_a_toasted_default(before, after) {
+        "it has been rewritten, and has lost a column whose default may have been TOASTed"
     } else if before.money_locale().zip(after.money_locale()).is_some_and(|(old, new)| old != new) {
         "the source's lc_monetary has changed"
     } else if after.stored_and_computed().any(|(column, _)| !was_compared(before, column)) {
@@ -54,6 +56,13 @@ pub fn doubt_of_values(before: &TableSchema, after: &TableSchema, is_rewritten: 
         return after.columns.iter().find_map(doubt);
     };
     Some(doubt.into())
+}
+
+/// An update between the rewrite and the drop would have left that value "as before", and older rows do not have it.
+fn may_have_dropped_a_toasted_default(before: &TableSchema, after: &TableSchema) -> bool {
+    let is_dropped = |number| after.column(number).is_none() && after.computed.iter().all(|it| it.0.number != number);
+    before.columns.iter().any(|column| column.may_toast_missing && is_dropped(column.number))
+        || (before.columns_numbered + 1..=after.columns_numbered).any(is_dropped)
 }
 
 fn was_compared(before: &TableSchema, column: &Attribute) -> bool {

@@ -111,6 +111,11 @@ fn claim(
             let schema = schema.filter(|_| writing.rows_gone == 0 || writing.target == target);
             let schema = schema.ok_or("a job wrote its rows before they could be followed")?;
             check_fit(&schema, last, descent.is_moved)?;
+            // An update may have left such a column's default "as before", where the move had put it out of line.
+            let is_dropped = |column: &Attribute| !column.is_left_out() && last.column(column.number).is_none();
+            if descent.is_moved && writing.has_changes && schema.columns.iter().any(is_dropped) {
+                return Err("it was rewritten and updated, and has lost a column since".into());
+            }
             columns_numbered = columns_numbered.min(schema.columns_numbered);
         }
     }
