@@ -120,6 +120,8 @@ pub struct Seen {
         parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String, history::last_commit::Sighting)>>,
     /// The stream comes from 0.1.0, which set tables with row security aside, and nobody has lifted that.
     has_kept_guarded_tables_off: AtomicBool,
+    /// As of the poller's last reading.
+    has_timescaledb: AtomicBool,
     /// A session could not look for it.
     lacks_a_second_sender: AtomicBool,
     front_end: parking_lot::Mutex<KnownFrontEnd>,

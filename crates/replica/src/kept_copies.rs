@@ -23,6 +23,7 @@ use freshet_net::status::describe_kept_copy;
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::View;
 use freshet_types::format::split_version;
+use freshet_types::protections::Protections;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Comparison, DatabaseId, Fault, Format, History, Lsn, SqlResult, Tip, crc32c};
 use parking_lot::Mutex;
@@ -126,6 +127,12 @@ pub(crate) fn position_of(env: &Env, data: &Path) -> Option<Lsn> {
 pub(crate) fn made_at(dir: &Path) -> Duration {
     let seconds = dir.file_name().and_then(|name| name.to_str()?.split_once('-')?.0.parse().ok());
     Duration::from_secs(seconds.unwrap_or_default())
+}
+
+/// What the stream keeps off its replicas, unless its source is the built-in primary.
+pub(crate) fn protections(view: &Snapshot) -> SqlResult<Option<Protections>> {
+    let row = view.get(DatabaseSettings::TABLE, DatabaseSettings::PROTECTIONS_KEY)?;
+    Ok(row.as_deref().map(Protections::from_row).transpose()?)
 }
 
 /// A checksum that changes whenever the stream comes to keep something else off its replicas.

@@ -4,11 +4,11 @@
 //! other tables are set aside there, so a query of one is refused and does not find it empty.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use freshet_env::Env;
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::View;
+use freshet_types::protections::Protections;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{Change, KeyRange, Lsn, Op, SourcePosition, SqlResult, Table, TableId, TableState};
@@ -17,13 +17,49 @@ use crate::halted_tables::HaltedTable;
 
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Writes `tables` as `view` has them. Each comes with its present definition, which says what is excluded.
+/// Tells which columns of an earlier definition of one table are excluded by now. It goes by their numbers, since
+/// names may have been swapped.
+pub(crate) struct Exclusions {
+    /// The columns that replicas are still meant to have.
+    shown: BTreeSet<i16>,
+    /// The columns that the stream lists as excluded. `None` if it has some, and the table's oid is not known.
+    listed: Option<BTreeSet<i16>>,
+    /// The names in `--exclude-columns`. Only these tell of a column that has been dropped.
+    names: BTreeSet<String>,
+}
+
+impl Exclusions {
+    /// `now` is the table's present definition, unless it has been dropped.
+    pub fn of(oid: Option<u32>, now: Option<&Table>, protections: &Protections) -> Exclusions {
+        let listed = oid.map(|oid| protections.kept_off.columns_of(oid).map(u16::cast_signed).collect());
+        Exclusions {
+            shown: now.iter().flat_map(|now| now.column_numbers()).collect(),
+            listed: listed.or(now.is_none_or(|now| now.excluded_columns.is_empty()).then(BTreeSet::new)),
+            names: protections.choices.excluded_columns.iter().map(|it| it.column.clone()).collect(),
+        }
+    }
+
+    fn has(&self, number: i16, name: &str) -> bool {
+        let is_listed = self.listed.as_ref().is_none_or(|listed| listed.contains(&number));
+        !self.shown.contains(&number) && (is_listed || self.names.contains(name))
+    }
+
+    /// Texts that differ whenever other columns may be excluded.
+    pub fn to_texts(&self) -> Vec<String> {
+        if self.names.is_empty() && self.listed.as_ref().is_some_and(BTreeSet::is_empty) {
+            return Vec::new();
+        }
+        self.names.iter().cloned().chain([format!("{:?} {:?}", self.listed, self.shown)]).collect()
+    }
+}
+
+/// Writes `tables` as `view` has them, but for their excluded columns.
 /// The rows show once the store is published at the view's position.
 pub(crate) async fn fill(
     env: &Env,
     store: &Store,
     view: &Snapshot,
-    tables: &[(HaltedTable, Arc<Table>)],
+    tables: &[(HaltedTable, Exclusions)],
 ) -> SqlResult<()> {
     let mut writer = Writer { env, store, batch: Vec::new() };
     for table in [SourcePosition::TABLE, TableId::SETTINGS, TableId::MIRROR] {
@@ -32,12 +68,12 @@ pub(crate) async fn fill(
             writer.put(table, key, row).await?;
         }
     }
-    let chosen = BTreeMap::from_iter(tables.iter().map(|(halted, now)| (&halted.name, now)));
+    let chosen = BTreeMap::from_iter(tables.iter().map(|(halted, exclusions)| (&halted.name, exclusions)));
     let mut catalog = view.scan(TableId::CATALOG, &KeyRange::default())?;
     while let Some((key, row)) = catalog.next()? {
         let mut table = Table::from_catalog_row(row)?;
-        if let Some(now) = chosen.get(&table.name) {
-            leave_out_excluded_columns(&mut table, now);
+        if let Some(exclusions) = chosen.get(&table.name) {
+            leave_out_excluded_columns(&mut table, exclusions);
             writer.copy_rows(view, &table).await?;
         } else if !table.is_schema() {
             let (reason, remedy) = ("this copy was kept for the sake of other tables", "read another copy");
@@ -48,16 +84,14 @@ pub(crate) async fn fill(
     writer.write_batch().await
 }
 
-/// Goes by the columns' numbers, since names may have been swapped. So a dropped column cannot be told from an
-/// excluded one, and both go.
-fn leave_out_excluded_columns(table: &mut Table, now: &Table) {
-    let (present, numbers) = (BTreeSet::from_iter(now.column_numbers()), Vec::from_iter(table.column_numbers()));
-    if now.excluded_columns.is_empty() || numbers.iter().all(|number| present.contains(number)) {
+fn leave_out_excluded_columns(table: &mut Table, exclusions: &Exclusions) {
+    let numbers = Vec::from_iter(table.column_numbers());
+    if !table.columns.iter().zip(&numbers).any(|(column, &number)| exclusions.has(number, &column.name)) {
         return;
     }
     let mut last = 0;
     for (mut column, number) in std::mem::take(&mut table.columns).into_iter().zip(numbers) {
-        if !present.contains(&number) {
+        if exclusions.has(number, &column.name) {
             table.excluded_columns.push(column.name);
         } else {
             column.gap = (number - std::mem::replace(&mut last, number) - 1) as u16;

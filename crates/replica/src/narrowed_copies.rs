@@ -8,6 +8,8 @@
 //! Invariant: the old copy goes only once the new one is whole, and the work begins only while the source is known to
 //! have all that the replica holds. The other tables' rows are then in the store, or in copies of their own.
 //!
+//! Invariant: a table or a column goes only if an exclusion names it, and never because the source has dropped it.
+//!
 //! It costs a scan and a write of those tables, at a low priority.
 
 use std::convert::Infallible;
@@ -17,14 +19,14 @@ use std::time::Duration;
 
 use freshet_env::{Env, Priority};
 use freshet_store::{Snapshot, Store};
-use freshet_types::{SqlResult, Table, TableState};
+use freshet_types::{SqlResult, TableState};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use crate::halted_tables::HaltedTable;
-use crate::kept_copies::{Contents, digest_of_protections, made_at};
+use crate::kept_copies::{Contents, digest_of_protections, made_at, protections};
 use crate::last_copy::LIVE_VOUCH_AGE_MAX;
-use crate::narrow_store;
+use crate::narrow_store::{self, Exclusions};
 use crate::node::Node;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
@@ -45,8 +47,8 @@ impl Drop for Scratch<'_> {
 struct Narrowing {
     dir: PathBuf,
     contents: Contents,
-    /// Those of its tables that are still away, each with its present definition.
-    tables: Vec<(HaltedTable, Arc<Table>)>,
+    /// Those of its tables that are still away, each with what is excluded of it.
+    tables: Vec<(HaltedTable, Exclusions)>,
 }
 
 /// Narrows each copy when that is due.
@@ -87,22 +89,22 @@ impl Narrowing {
     fn if_due(node: &Node, store: &Store, dir: PathBuf, contents: Contents) -> SqlResult<Option<Narrowing>> {
         let Some(view) = vouched_view(node, store, &contents) else { return Ok(None) };
         let has_new_protections = contents.protections != digest_of_protections(&view)?;
-        let (mut tables, mut stays) = (Vec::new(), false);
+        let (protections, mut tables, mut stays) = (protections(&view)?.unwrap_or_default(), Vec::new(), false);
         for halted in contents.halted() {
             let Some(awaited) = node.table_finder.unreadable_successor(&view, &halted)? else { continue };
             // A copy whose tables are only being copied goes by itself.
             stays |= matches!(awaited.state, TableState::SetAside { .. });
-            match halted.oid.map(|oid| node.table_finder.find(&view, oid, &halted.name)).transpose()? {
-                None => tables.push((halted, awaited)),
-                Some(Some(itself)) if itself.id == awaited.id => tables.push((halted, awaited)),
+            let now = match halted.oid.map(|oid| node.table_finder.find(&view, oid, &halted.name)).transpose()? {
+                None => Some(awaited),
+                Some(Some(itself)) if itself.id == awaited.id => Some(awaited),
+                // The store has its rows under another name.
+                Some(Some(_)) => continue,
+                Some(None) if halted.oid.is_some_and(|oid| protections.kept_off.has_table(oid)) => continue,
                 // It has been dropped in favour of its namesake, whose columns say nothing of its own.
-                Some(None) if !has_new_protections => {
-                    let with_no_exclusion = Table::new(awaited.id, &halted.name);
-                    tables.push((halted, with_no_exclusion.into()));
-                }
-                // The store has its rows under another name, or it may have been excluded.
-                Some(_) => {}
-            }
+                Some(None) => None,
+            };
+            let exclusions = Exclusions::of(halted.oid, now.as_deref(), &protections);
+            tables.push((halted, exclusions));
         }
         let narrowing = Narrowing { dir, contents, tables };
         let is_due = match &narrowing.contents.narrowed_by {
@@ -115,13 +117,8 @@ impl Narrowing {
         Ok((stays && is_due).then_some(narrowing))
     }
 
-    /// Each table's excluded names. If it has any, the numbers of its other columns follow: a name may pass to another.
     fn excluded_columns(&self) -> Vec<Vec<String>> {
-        let of_table = |now: &Table| {
-            let numbers = now.column_numbers().filter(|_| !now.excluded_columns.is_empty());
-            now.excluded_columns.iter().cloned().chain(numbers.map(|number| number.to_string())).collect()
-        };
-        self.tables.iter().map(|(_, now)| of_table(now)).collect()
+        self.tables.iter().map(|(_, exclusions)| exclusions.to_texts()).collect()
     }
 
     async fn run(self, node: &Node) -> SqlResult<()> {

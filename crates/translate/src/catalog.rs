@@ -16,7 +16,7 @@ use super::choices::Choices;
 use super::copies::{Filling, RangedCopy};
 use super::lineage::Lineage;
 use super::pgoutput::Oid;
-use super::protections::{KeptOff, Protections};
+use super::protections::{KeptOff, Protections, kept_off_among};
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
 use super::table_map::TableMap;
 use super::type_parts::WrittenParts;
@@ -158,7 +158,7 @@ impl Catalog {
 
     fn protections_of<'a>(&self, tables: impl Iterator<Item = &'a Replicated>) -> Protections {
         let mut kept_off = self.kept_off_before.clone();
-        kept_off.merge(KeptOff::among(tables.map(|table| &table.schema), &self.choices));
+        kept_off.merge(kept_off_among(tables.map(|table| &table.schema), &self.choices));
         let server_start = self.lineage.as_ref().map(|lineage| lineage.server_start.clone());
         Protections { choices: self.choices.clone(), kept_off, server_start }
     }

@@ -7,6 +7,7 @@
 pub mod access_paths;
 pub mod cell;
 pub mod change;
+pub mod choices;
 pub mod columnar;
 pub mod copy;
 mod crc;
@@ -28,6 +29,7 @@ pub mod overrides;
 pub mod partial;
 pub mod partitions;
 pub mod position;
+pub mod protections;
 pub mod record;
 pub mod rights;
 pub mod roles;

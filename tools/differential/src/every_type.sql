@@ -31,7 +31,8 @@ DECLARE
     candidate text;
     literals text[];
 BEGIN
-    FOR it IN SELECT name FROM pg_available_extensions ORDER BY name LOOP
+    -- pg_surgery has no type, and beside it pgoutput follows no table.
+    FOR it IN SELECT name FROM pg_available_extensions WHERE name <> 'pg_surgery' ORDER BY name LOOP
         BEGIN
             EXECUTE format('CREATE EXTENSION IF NOT EXISTS %I CASCADE', it.name);
         EXCEPTION WHEN OTHERS THEN

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_translate::Encoding;
 use freshet_translate::pgoutput::{Datum, Oid, data_row};
+use freshet_translate::system_catalog::rows::REGISTRIES;
 use freshet_translate::system_catalog::{Cell, Overlay, Row, SystemCatalog, SystemColumn, SystemTable, View};
 use freshet_types::Malformed;
 
@@ -23,6 +24,11 @@ pub(crate) async fn read_all(sql: &mut Connection, source: &Source) -> Result<Sy
     RowReader::new(sql).await?.read_all(sql, source).await
 }
 
+/// All the rows of the [`REGISTRIES`] that this catalog has.
+pub(crate) fn registries(view: View) -> Vec<Wanted<'static>> {
+    REGISTRIES.into_iter().filter(|it| view.has_registry(it.0)).map(|(table, _)| (table, None)).collect()
+}
+
 /// Knows how to ask one server for its catalogs' rows.
 #[derive(Default)]
 pub(crate) struct RowReader {
@@ -35,15 +41,17 @@ impl RowReader {
     pub async fn new(sql: &mut Connection) -> Result<RowReader> {
         let query = format!(
             "SELECT json_agg(json_build_array(attrelid::int8, attname)) FROM pg_attribute WHERE attrelid = ANY ({})",
-            array(SystemTable::ALL.iter().map(|table| table.oid()))
+            array(SystemTable::built_in().iter().map(|table| table.oid()))
         );
         Ok(RowReader { columns: sql.ask(&query).await?, encoding: sql.encoding().await? })
     }
 
     /// The same as the function [`read_all`].
     pub async fn read_all(&self, sql: &mut Connection, source: &Source) -> Result<SystemCatalog> {
-        let (mut catalog, all) = (SystemCatalog::default(), SystemTable::ALL.iter().map(|&table| (table, None)));
-        self.read(sql, source, &Vec::from_iter(all), |rows| catalog.load(rows)).await?;
+        let (mut catalog, built_in) = (SystemCatalog::default(), SystemTable::built_in().iter());
+        self.read(sql, source, &Vec::from_iter(built_in.map(|&table| (table, None))), |rows| catalog.load(rows))
+            .await?;
+        self.read(sql, source, &registries(catalog.view()), |rows| catalog.load(rows)).await?;
         Ok(catalog)
     }
 
@@ -77,6 +85,9 @@ impl RowReader {
         mut take: impl FnMut(&[Row]),
     ) -> Result<()> {
         let wanted: Vec<_> = wanted.iter().filter(|(_, owners)| !owners.is_some_and(BTreeSet::is_empty)).collect();
+        if wanted.is_empty() {
+            return Ok(());
+        }
         if !source.seen.has_lost_schemas.load(Relaxed) {
             let (queries, mut has_begun) = (Vec::from_iter(wanted.iter().map(|it| self.query(it))), false);
             let asked = self.ask(sql, &queries.join(";\n"), &mut has_begun, &mut take).await;
@@ -131,13 +142,17 @@ impl RowReader {
 
     /// A query that ends in its `WHERE` clause. Its first column is the catalog's name.
     fn query(&self, &(table, owners): &Wanted) -> String {
-        let column = |column: &SystemColumn| match self.columns.contains(&(table.oid(), column.name.into())) {
+        let registry = REGISTRIES.iter().find(|it| it.0 == table);
+        let column = |column: &SystemColumn| match registry.is_some()
+            || self.columns.contains(&(table.oid(), column.name.into()))
+        {
             true => column.sql(),
             false => "NULL".into(),
         };
         let (name, owner) = (table.name(), table.owner_column());
         let from = match table {
             SystemTable::PgAuthid => "pg_roles".into(),
+            _ if let Some((_, schema)) = registry => format!("(SELECT {owner}::oid FROM {schema}.{name}) AS listed"),
             _ if self.columns.contains(&(table.oid(), owner.into())) => name.into(),
             _ => format!("(SELECT 0::oid AS {owner} LIMIT 0) AS absent"),
         };

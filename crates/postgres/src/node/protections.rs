@@ -4,7 +4,6 @@
 //! the whole disk is new or old, the replicas have them. If none says, and [the source shows](crate::slot::traces) that
 //! there were some, no session begins.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -31,8 +30,8 @@ pub(super) type Recollection = (Lsn, Protections);
 pub(super) struct Inherited {
     /// By a stream that we lack.
     pub kept_off: KeptOff,
-    /// The entries that `--exclude` has had, in our own stream too. Their tables may have gone since.
-    pub exclusions: BTreeSet<String>,
+    /// The entries that the two flags of exclusions have had, in our own stream too. What they named may have gone since.
+    pub exclusions: Choices,
 }
 
 impl Node {
@@ -109,7 +108,11 @@ impl Node {
         let mut earlier = inherited.iter().map(|it| &it.choices).chain([&files.catalog.1.choices]);
         let keeps_off = earlier.clone().any(Choices::keeps_guarded_tables_off);
         self.source.seen.has_kept_guarded_tables_off.store(keeps_off, Relaxed);
-        let exclusions = earlier.clone().flat_map(|choices| choices.excluded.iter().cloned()).collect();
+        let exclusions = Choices {
+            excluded: earlier.clone().flat_map(|choices| choices.excluded.iter().cloned()).collect(),
+            excluded_columns: earlier.clone().flat_map(|choices| choices.excluded_columns.iter().cloned()).collect(),
+            ..Choices::default()
+        };
         let checked = earlier.try_for_each(|choices| self.check_protections(choices));
         let mut merged = Inherited { exclusions, ..Inherited::default() };
         inherited.iter().for_each(|it| merged.kept_off.merge(it.kept_off.clone()));

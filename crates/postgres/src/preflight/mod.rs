@@ -5,11 +5,12 @@ pub(crate) mod failover;
 pub(crate) mod front_end;
 mod privileges;
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_translate::Catalog;
+use freshet_translate::choices::{Choices, ColumnName};
 use freshet_translate::judge::Precedent;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
@@ -66,7 +67,7 @@ async fn find_problems(
     let tables = catalog::schemas_over_any_link(sql, source).await?;
     problems.extend(publication_problems(sql, source).await?);
     problems.extend(misspellings(source, &tables));
-    problems.extend(idle_exclusions(sql, source, &BTreeSet::new()).await?);
+    problems.extend(idle_exclusions(sql, source, &Choices::default()).await?);
     let mut planned = PlannedCode::find(sql).await?.obstacles;
     let exposed = tables.iter().map(|table| table.oid).filter(|oid| planned.contains_key(oid));
     let mut lenders = BTreeMap::new();
@@ -171,24 +172,37 @@ pub(crate) async fn check_new_publication(source: &Source, earlier: &Catalog) ->
     verdict(publication_problems(&mut sql, source).await?)
 }
 
-/// Fails if an entry of `--exclude` names no table, unless it is among the `earlier` ones.
-pub(crate) async fn check_exclusions(source: &Source, earlier: &BTreeSet<String>) -> Result<()> {
-    if source.choices().excluded.is_subset(earlier) {
+/// Fails if an entry of `--exclude` names no table, or a bare one of `--exclude-columns` no column, unless it is among
+/// the `earlier` ones.
+pub(crate) async fn check_exclusions(source: &Source, earlier: &Choices) -> Result<()> {
+    if queries_of_new_exclusions(source, earlier).is_empty() {
         return Ok(());
     }
     let mut sql = Connection::for_sql(&hosts::choose_host(source).await?.server).await?;
     verdict(idle_exclusions(&mut sql, source, earlier).await?)
 }
 
-async fn idle_exclusions(sql: &mut Connection, source: &Source, earlier: &BTreeSet<String>) -> Result<Vec<String>> {
-    let excluded = source.choices().excluded;
-    let row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
-    let new = Vec::from_iter(excluded.difference(earlier).filter_map(|name| TableName::parse(name)).map(row));
-    if new.is_empty() {
-        return Ok(Vec::new());
+async fn idle_exclusions(sql: &mut Connection, source: &Source, earlier: &Choices) -> Result<Vec<String>> {
+    let mut complaints = Vec::new();
+    for query in queries_of_new_exclusions(source, earlier) {
+        complaints.extend(sql.ask_names::<Vec<String>>(&query).await?);
     }
-    let query = catalog::without_comments(include_str!("idle-exclusions.sql"));
-    sql.ask_names(&query.replace("$NAMES", &format!("({})", new.join("), (")))).await
+    Ok(complaints)
+}
+
+/// An entry of `--exclude-columns` that names its table needs none: if it is wrong, the judge sets tables aside.
+fn queries_of_new_exclusions(source: &Source, earlier: &Choices) -> Vec<String> {
+    let Choices { excluded, excluded_columns, .. } = source.choices();
+    let table_row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
+    let column_row = |it: &ColumnName| [&it.to_string(), &*it.column].map(escape_literal).join(", ");
+    let tables = excluded.difference(&earlier.excluded).filter_map(|name| TableName::parse(name)).map(table_row);
+    let columns = excluded_columns.difference(&earlier.excluded_columns).filter(|it| it.table.is_empty());
+    let query = |text, rows: Vec<String>| {
+        let names = format!("({})", rows.join("), ("));
+        (!rows.is_empty()).then(|| catalog::without_comments(text).replace("$NAMES", &names))
+    };
+    let of_tables = query(include_str!("idle-exclusions.sql"), tables.collect());
+    of_tables.into_iter().chain(query(include_str!("idle-columns.sql"), columns.map(column_row).collect())).collect()
 }
 
 fn verdict(problems: Vec<String>) -> Result<()> {
@@ -240,6 +254,7 @@ async fn publication_problems(sql: &mut Connection, source: &Source) -> Result<V
     }
     let query = include_str!("publication-problems.sql")
         .replace("$IS_OURS", &source.owns_publication().to_string())
+        .replace("$READS_WAL", &source.reads_wal().to_string())
         .replace("$PUBLICATION", &escape_literal(&source.publication()));
     sql.ask_names(&query).await
 }

@@ -12,4 +12,12 @@ UNION ALL
                   'or, if other subscribers rely on it as it is, give --publication another', pubname)
     FROM pg_publication
     WHERE NOT $IS_OURS AND pubname = $PUBLICATION AND NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate)
+UNION ALL
+    -- Before 19, the sender has a segmentation fault at a row of a partition whose DETACH CONCURRENTLY was interrupted.
+    SELECT format('publication %I can make the source crash: run ALTER PUBLICATION %1$I '
+                  'SET (publish_via_partition_root = false), '
+                  'or, if other subscribers rely on that, give --publication another that lacks it', pubname)
+    FROM pg_publication
+    WHERE NOT $READS_WAL AND pubname = $PUBLICATION AND puballtables AND pubviaroot
+        AND current_setting('server_version_num')::int < 190000 AND EXISTS (SELECT FROM pg_class WHERE relispartition)
 ))

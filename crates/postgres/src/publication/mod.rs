@@ -12,12 +12,14 @@
 //! oid, since we may have been given it before. Any that a restore has [brought back](publication_names) is kept empty.
 
 pub(crate) mod event_triggers;
+mod hypertables;
 pub(crate) mod identities;
 mod lock_holders;
 pub(crate) mod publication_names;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_translate::Rows;
@@ -355,6 +357,18 @@ impl Upkeep<'_> {
         let alterations = alterations(&name, &listed, &tables.borrow(), spelling);
         let (mut is_done, mut locked) = (true, Vec::new());
         for alteration in alterations {
+            if !alteration.is_withdrawal && self.source.seen.has_timescaledb.load(Relaxed) {
+                let must_wait = hypertables::may_become_one(sql, alteration.table, BRIEFLY).await?;
+                if must_wait == Some(true) {
+                    let obstacle = hypertables::obstacle(&name, &alteration.name);
+                    self.unpublished.lock().insert(alteration.table, Rows::Unfit(obstacle));
+                }
+                if must_wait != Some(false) {
+                    is_done = false;
+                    locked.extend(must_wait.is_none().then_some(alteration));
+                    continue;
+                }
+            }
             let Some(refusal) = alter(sql, &alteration).await? else { continue };
             is_done = false;
             if LOCKED.contains(&&*refusal.code) {

@@ -4,7 +4,7 @@
 use std::pin::pin;
 
 use freshet_translate::judge::Precedent;
-use freshet_translate::protections::KeptOff;
+use freshet_translate::protections::kept_off_among;
 use freshet_translate::{Catalog, Sequencer};
 use freshet_types::Restart;
 use freshet_types::settings::DatabaseSettings;
@@ -63,7 +63,7 @@ pub(super) async fn begin(
     drop(precedent);
     // The next frame saves the flags. Without what they name now, a rename before the next start would escape them.
     let kept_off = &mut log.catalog_mut().kept_off_before;
-    kept_off.merge(KeptOff::among(tables.iter(), &source.choices()));
+    kept_off.merge(kept_off_among(tables.iter(), &source.choices()));
     source.seen.excluded_tables.save_in(kept_off);
     outlet.meanwhile(log, reading_settings.as_mut()).await?;
     let settings = reading_settings.take_output().expect("they have been read")?;

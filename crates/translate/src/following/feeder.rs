@@ -208,7 +208,7 @@ impl Feeder {
     pub(crate) fn keeps_anything_off(&self, top: SourceXid) -> bool {
         let Stage::Feeding(judge) = &self.stage else { return true };
         let open = self.follower.view_of(top).map(|(_, view)| view);
-        open.into_iter().chain([self.follower.view()]).any(|view| judge.at(view).may_have_private_rows())
+        open.into_iter().chain([self.follower.view()]).any(|view| judge.at(view).may_hide_rows())
     }
 
     /// The chosen table whose rows an open transaction puts in this file, as that transaction sees it.

@@ -312,6 +312,12 @@ impl Follower {
         {
             self.moved = Some(Move { from: self.file_of(old), to: self.file_of(new) });
         }
+        if let Some(Row::PgClass(new)) = new.as_ref().map(|new| &new.row)
+            && SystemTable::registry_named(&new.relname).is_some()
+            && !matches!(&old, Some(Row::PgClass(old)) if is_in_same_place(old, new))
+        {
+            return Err(Interruption::Reconnect(format!("an extension may have made its table {}", new.relname)));
+        }
         let earlier;
         if let Some(kept) = &versions.new
             && new.as_ref().is_some_and(|new| new.lacks_value && new.row.is_kept())
@@ -323,6 +329,11 @@ impl Follower {
         }
         Ok(self.transactions.write(by, old.as_ref(), new.as_ref().map(|new| &new.row))?)
     }
+}
+
+/// Whether the layout finds a relation, or misses it, as before.
+fn is_in_same_place(old: &PgClass, new: &PgClass) -> bool {
+    (&old.relname, old.relnamespace, old.reltablespace) == (&new.relname, new.relnamespace, new.reltablespace)
 }
 
 fn missing_tuple() -> Interruption {

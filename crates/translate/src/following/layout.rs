@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use crate::characters::Encoding;
 use crate::pgoutput::{Oid, SourceXid};
-use crate::system_catalog::rows::PgClass;
+use crate::system_catalog::rows::{PgClass, REGISTRIES};
 use crate::system_catalog::{Cell, Row, SystemTable};
 use crate::wal::chunks::Chunks;
 
@@ -42,6 +42,12 @@ struct Relation {
     oid: Oid,
     is_shared: bool,
     is_toast: bool,
+    /// The name of an extension's [registry](REGISTRIES), if it is one.
+    #[serde(default)]
+    registry: Option<String>,
+    /// Zero for the database's default.
+    #[serde(default)]
+    tablespace: Oid,
     file: u32,
     columns: Vec<Column>,
 }
@@ -55,10 +61,13 @@ struct Column {
 impl CatalogLayout {
     /// SQL for one value of JSON. It must run in a transaction of its own.
     pub fn query() -> String {
-        let followed = SystemTable::ALL.iter().map(|table| table.oid());
+        let followed = SystemTable::built_in().iter().map(|table| table.oid());
         let definitions = [PG_OPERATOR, PG_REWRITE, PG_POLICY, PG_TS_DICT, PG_TS_CONFIG, PG_TS_CONFIG_MAP];
         let oids = Vec::from_iter(followed.chain(definitions).chain([PG_LARGEOBJECT_METADATA]));
-        include_str!("layout.sql").replace("$CATALOGS", &format!("ARRAY{oids:?}::oid[]"))
+        let registries = REGISTRIES.map(|(table, schema)| format!("('{schema}', '{}')", table.name()));
+        include_str!("layout.sql")
+            .replace("$CATALOGS", &format!("ARRAY{oids:?}::oid[]"))
+            .replace("$REGISTRIES", &registries.join(", "))
     }
 
     /// Whether no catalog has been rewritten between the two.
@@ -88,14 +97,17 @@ pub(super) struct CatalogFiles {
 impl CatalogFiles {
     pub fn new(layout: &CatalogLayout) -> CatalogFiles {
         let describe = |relation: &Relation| {
-            let contents = match system_table(relation.oid) {
+            let contents = match relation.system_table() {
                 Some(table) => Contents::Rows(table),
                 None if relation.is_toast => Contents::Chunks,
                 None if relation.oid == PG_LARGEOBJECT_METADATA => Contents::LargeObjects,
                 None => Contents::Definitions,
             };
-            let (tablespace, database) =
-                if relation.is_shared { (GLOBAL_TABLESPACE, 0) } else { (layout.tablespace, layout.database) };
+            let (tablespace, database) = match relation.tablespace {
+                _ if relation.is_shared => (GLOBAL_TABLESPACE, 0),
+                0 => (layout.tablespace, layout.database),
+                own => (own, layout.database),
+            };
             (relation.oid, (contents, File { tablespace, database, number: relation.file }))
         };
         let relations = FxHashMap::from_iter(layout.relations.iter().map(describe));
@@ -136,8 +148,13 @@ impl CatalogFiles {
     }
 }
 
-fn system_table(oid: Oid) -> Option<SystemTable> {
-    SystemTable::ALL.iter().copied().find(|table| table.oid() == oid)
+impl Relation {
+    fn system_table(&self) -> Option<SystemTable> {
+        match &self.registry {
+            Some(name) => SystemTable::registry_named(name),
+            None => SystemTable::ALL.iter().copied().find(|table| table.oid() == self.oid),
+        }
+    }
 }
 
 /// Reads the tuples of one catalog.
@@ -160,7 +177,7 @@ impl TupleReader {
     /// One for each followed catalog that the server has.
     pub fn all(layout: &CatalogLayout, encoding: &Encoding) -> FxHashMap<SystemTable, TupleReader> {
         let reader = |relation: &Relation| {
-            let table = system_table(relation.oid)?;
+            let table = relation.system_table()?;
             let place = |name: &str| table.columns().iter().position(|wanted| wanted.name == name);
             let mut columns = Vec::from_iter(relation.columns.iter().map(|it| (it.shape, place(&it.name))));
             while columns.pop_if(|(_, place)| place.is_none()).is_some() {}

@@ -13,7 +13,7 @@ use crate::pgoutput::Oid;
 use crate::schema::ColumnNumber;
 use crate::system_catalog::View;
 use crate::system_catalog::rows::{
-    PgAttribute, PgClass, PgExtension, PgInherits, PgNamespace, PgPublicationNamespace, PgPublicationRel, PgType,
+    PgAttribute, PgClass, PgInherits, PgNamespace, PgPublicationNamespace, PgPublicationRel, PgType,
 };
 
 pub(super) const REPACK_SCHEMA: &str = "repack";
@@ -181,9 +181,8 @@ impl Judging<'_> {
         if name.schema != REPACK_SCHEMA || number.is_empty() || !number.bytes().all(|byte| byte.is_ascii_digit()) {
             return false;
         }
-        let mut has_extension = false;
-        self.view.for_each(|extension: PgExtension| has_extension |= extension.extname == "pg_repack");
-        has_extension || number.parse().ok().and_then(|oid| self.view.get(oid)).is_some_and(|class| is_table(&class))
+        self.view.has_extension("pg_repack")
+            || number.parse().ok().and_then(|oid| self.view.get(oid)).is_some_and(|class| is_table(&class))
     }
 
     fn column_names(&self, oid: Oid, table: &TableName) -> ColumnNames {

@@ -7,8 +7,8 @@
 //! - A *namesake*, which has the name of another table's excluded column, is excluded if it is
 //!   newer than that flag. An older one stays on the replicas, with its table's later partitions.
 //! - A column is excluded if its type has within it the row type of a table that is excluded, has
-//!   row security, has an excluded column or is not in the given publication. Its table is set aside
-//!   until the flag names it too.
+//!   row security, has an excluded column or is not in `--tables` or the given publication. Its table is
+//!   set aside until the flag names it too.
 //!
 //! `--lift exclude-columns=TABLE.COLUMN` overrides all three.
 
@@ -129,9 +129,12 @@ impl<'a> Judging<'a> {
         } else if table.is_excluded {
             Some("is excluded")
         } else {
-            // A table can join a publication with nobody naming it, which is not so for --tables.
-            let is_left_out = rules.is_given_publication() && class.relkind != b'p' && !table.is_chosen;
-            is_left_out.then_some("is not in the publication")
+            let is_left_out = class.relkind != b'p' && !table.is_chosen;
+            let lists = [
+                (rules.is_given_publication(), "is not in the publication"),
+                (rules.tables.is_some(), "is not in --tables"),
+            ];
+            lists.into_iter().find_map(|(is_given, why)| (is_given && is_left_out).then_some(why))
         }
     }
 }

@@ -13,6 +13,7 @@
 
 mod bounds;
 mod choice;
+mod extensions;
 mod grants;
 mod kept_off;
 mod lapses;
@@ -26,9 +27,10 @@ mod texts;
 mod typing;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use choice::Candidate;
+use extensions::Extensions;
 pub use grants::RightsWatch;
 pub use kept_off::Precedent;
 pub use lapses::FormerKey;
@@ -39,7 +41,7 @@ pub use texts::{Expressions, TextKey, TextKind};
 use typing::Typing;
 
 use crate::pgoutput::Oid;
-use crate::protections::KeptOff;
+use crate::protections::kept_off_among;
 use crate::schema::{ColumnNumber, TableSchema};
 use crate::system_catalog::rows::{PgClass, PgNamespace, PgPublication};
 use crate::system_catalog::{SystemTable, Touched, View};
@@ -54,6 +56,8 @@ pub struct Judge {
     rights: Option<Rights>,
     /// Whether any table had it at the last commit.
     has_row_security: bool,
+    /// As of the last change.
+    extensions: Extensions,
     /// The tables that have an obstacle. Their remedies may name any role.
     set_aside: BTreeSet<Oid>,
 }
@@ -67,6 +71,7 @@ pub struct Judging<'a> {
     publication: Option<PgPublication>,
     /// The columns that `--exclude-columns` names with a table that does not exist.
     unplaced_names: BTreeSet<&'a str>,
+    extensions: OnceLock<Extensions>,
     candidates: FxHashMap<Oid, Option<Arc<Candidate>>>,
     typings: FxHashMap<Oid, Arc<Typing>>,
 }
@@ -81,6 +86,7 @@ impl Judge {
             texts: BTreeMap::new(),
             rights: None,
             has_row_security: false,
+            extensions: Extensions::default(),
             set_aside: BTreeSet::new(),
         }
     }
@@ -94,14 +100,14 @@ impl Judge {
             }
         });
         let (rights, unplaced_names) = (Rights::of(view, &self.facts), kept_off::unplaced_names(view, &self.rules));
-        let (candidates, typings) = Default::default();
-        Judging { judge: self, view, rights, publication, unplaced_names, candidates, typings }
+        let (extensions, candidates, typings) = Default::default();
+        Judging { judge: self, view, rights, publication, unplaced_names, extensions, candidates, typings }
     }
 
     /// Every table that may be chosen. This takes the place of [`Judge::affected`] at the start.
     pub fn all(&mut self, view: View) -> BTreeSet<Oid> {
         self.rights = Some(Rights::of(view, &self.facts));
-        self.has_row_security = view.has_row_security();
+        (self.has_row_security, self.extensions) = (view.has_row_security(), Extensions::of(view));
         let mut tables = BTreeSet::new();
         view.for_each(|class: PgClass| tables.extend(choice::is_table(&class).then_some(class.oid)));
         self.remember_exclusions(view, &tables);
@@ -131,6 +137,9 @@ impl Judge {
         if !touched.relation_names.is_empty() || touched.catalogs.contains(&PgExtension) {
             let schema = view.schema_named(choice::REPACK_SCHEMA);
             affected.extend(schema.iter().flat_map(|schema| view.types_in(schema.oid)).map(|it| it.typrelid));
+            if self.extensions != Extensions::of(view) {
+                affected.extend(self.all(view));
+            }
         }
         self.remember_exclusions(view, &affected);
         self.forget_outdated_texts(view, touched, &mut affected);
@@ -141,7 +150,7 @@ impl Judge {
     pub fn remember(&mut self, oid: Oid, schema: Option<&TableSchema>) {
         let columns = &mut self.precedent.columns.0;
         columns.extract_if((oid, 0)..=(oid, ColumnNumber::MAX), |_, _| true).for_each(drop);
-        columns.extend(KeptOff::among(schema.into_iter(), &self.rules.choices).0);
+        columns.extend(kept_off_among(schema.into_iter(), &self.rules.choices).0);
         match schema {
             Some(schema) => self.precedent.keys.insert(oid, FormerKey::of(schema)),
             None => self.precedent.keys.remove(&oid),
@@ -157,6 +166,11 @@ impl Judge {
 impl Judging<'_> {
     /// Whether any row type of the source may hold what is kept off the replicas.
     pub fn may_have_private_rows(&self) -> bool {
+        self.may_hide_rows() || self.judge.rules.tables.is_some()
+    }
+
+    /// Whether a later statement, such as a rename, may turn rows that are sent now into private ones.
+    pub fn may_hide_rows(&self) -> bool {
         self.keeps_anything_off() || self.judge.rules.choices.heeds_row_security && self.view.has_row_security()
     }
 

@@ -12,7 +12,6 @@ use crate::pgoutput::Oid;
 use crate::schema::Obstacle;
 use crate::system_catalog::rows::{PgAuthid, PgClass, PgIndex};
 
-const HEAP: Oid = 2;
 /// PostgreSQL's `is_publishable_class` passes over tables with lower oids, even if a publication lists them.
 const FIRST_PUBLISHABLE_OID: Oid = 16384;
 const OR_ANOTHER: &str = ", or, if other subscribers rely on it as it is, give --publication another";
@@ -45,6 +44,7 @@ impl Checks<'_> {
     fn all(&self) -> Check {
         let has_rows = has_rows(self.class);
         let is_publishable = self.class.relkind == b'r';
+        self.judging.obstacle_of_extensions(self.class).map_or(Ok(()), Err)?;
         self.hierarchy()?;
         if self.class.relkind == b'f' {
             return fail("it is a foreign table", "move its rows to an ordinary table");
@@ -71,10 +71,6 @@ impl Checks<'_> {
             self.key_types()?;
         }
         self.renamed_columns()?;
-        if has_rows && self.reads_wal() && self.class.relam != HEAP {
-            let reason = "an extension stores its rows, and --read wal cannot decode them";
-            return fail(reason, "start the decoder with --read pgoutput, or exclude the table");
-        }
         self.column_types()
     }
 
@@ -275,6 +271,19 @@ impl Checks<'_> {
         if table.columns.iter().any(|it| !is_named(it) && self.judging.unplaced_names.contains(&*it.row.attname)) {
             let reason = "--exclude-columns names a table that does not exist, and this one has such a column";
             return fail(reason, CORRECT_COLUMNS);
+        }
+        // An entry is folded to lower case, and a shell takes off the quotes that would have kept it from that.
+        let bare_entries = self.judging.judge.rules.excluded_columns.iter().filter(|entry| entry.table.is_empty());
+        let is_miscased = |it: &Column| {
+            let is_decided = it.is_excluded() || table.candidate.columns.lifted.contains(&it.row.attname);
+            !is_decided && bare_entries.clone().any(|entry| entry.column.eq_ignore_ascii_case(&it.row.attname))
+        };
+        if let Some((column, _)) = self.first_column(is_miscased) {
+            let remedy = format!(
+                "add '{column}' to --exclude-columns, with its quotes, or, if replicas may show it, \
+                 always give the decoder --lift 'exclude-columns={name}.{column}'"
+            );
+            return fail(format!("--exclude-columns has the name of its column {column} in another case"), remedy);
         }
         Ok(())
     }

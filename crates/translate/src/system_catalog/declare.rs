@@ -41,7 +41,7 @@ macro_rules! system_tables {
                 }
             }
 
-            /// The catalog's oid, which is the same in every version that has it.
+            /// The catalog's oid, which is the same in every version that has it. An extension's has zero.
             pub fn oid(self) -> Oid {
                 match self {
                     $(SystemTable::$row => $oid,)*

@@ -302,7 +302,22 @@ system_tables! {
         datdba: Oid,
         dattablespace: Oid,
     }
+
+    /// A table whose rows Citus keeps in shards. This is a [registry](REGISTRIES).
+    PgDistPartition = "pg_dist_partition", oid 0, key (logicalrelid) {
+        logicalrelid: Oid,
+    }
+
+    /// A hypertable that TimescaleDB may compress, or a chunk that it has. This is a [registry](REGISTRIES).
+    CompressionSettings = "compression_settings", oid 0, key (relid) {
+        relid: Oid,
+    }
 }
+
+/// The tables in which extensions list the relations whose rows they keep elsewhere, each with its schema. They are
+/// followed as the source's own catalogs are, but have no fixed oid, and exist only beside their extensions.
+pub const REGISTRIES: [(SystemTable, &str); 2] =
+    [(SystemTable::PgDistPartition, "pg_catalog"), (SystemTable::CompressionSettings, "_timescaledb_catalog")];
 
 /// What tells a catalog row from all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -324,6 +339,16 @@ impl SystemTable {
     /// Whether all databases share the catalog.
     pub fn is_shared(self) -> bool {
         matches!(self, SystemTable::PgAuthid | SystemTable::PgAuthMembers | SystemTable::PgDatabase)
+    }
+
+    /// All but the [`REGISTRIES`], which come last.
+    pub fn built_in() -> &'static [SystemTable] {
+        &SystemTable::ALL[..SystemTable::ALL.len() - REGISTRIES.len()]
+    }
+
+    /// The one among the [`REGISTRIES`] that has this name.
+    pub fn registry_named(name: &str) -> Option<SystemTable> {
+        REGISTRIES.into_iter().map(|(table, _)| table).find(|table| table.name() == name)
     }
 
     /// Whether each of the catalog's rows belongs to a relation.

@@ -110,6 +110,7 @@ impl Touched {
                     self.types.extend((class.reloftype != 0).then_some(class.reloftype));
                     self.relation_names.extend((!keeps_name && class.relkind != b't').then(|| class.relname.clone()));
                 }
+                Row::PgDistPartition(_) | Row::CompressionSettings(_) => _ = self.relations.insert(owner),
                 Row::PgInherits(link) => _ = self.parents.insert(link.inhparent),
                 Row::PgPublicationRel(_) => _ = self.published.insert(owner),
                 Row::PgType(_) | Row::PgEnum(_) | Row::PgRange(_) | Row::PgDepend(_) => {

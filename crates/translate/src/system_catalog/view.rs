@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use super::declare::unpack;
 use super::packed_map::Key;
 use super::rows::{
-    FLAGGED, PgAttribute, PgClass, PgInherits, PgNamespace, PgRange, PgType, Row, RowKey, SystemRow, SystemTable,
-    name_hash,
+    FLAGGED, PgAttribute, PgClass, PgExtension, PgInherits, PgNamespace, PgRange, PgType, REGISTRIES, Row, RowKey,
+    SystemRow, SystemTable, name_hash,
 };
 use super::{Overlay, SystemCatalog, keys};
 use crate::pgoutput::Oid;
@@ -103,6 +103,20 @@ impl View<'_> {
             row_types.chain(domains).chain(ranges).chain(self.get::<PgType>(oid).map(|it| it.typarray)).collect()
         });
         found
+    }
+
+    /// Whether the database has this one among the [`REGISTRIES`].
+    pub fn has_registry(self, registry: SystemTable) -> bool {
+        let schema = REGISTRIES.iter().find(|it| it.0 == registry).and_then(|it| self.schema_named(it.1));
+        let class = schema.and_then(|schema| self.relation_named(schema.oid, registry.name()));
+        class.is_some_and(|class| class.relkind == b'r')
+    }
+
+    /// Whether the extension of this name is installed in the database.
+    pub fn has_extension(self, name: &str) -> bool {
+        let mut is_found = false;
+        self.for_each(|extension: PgExtension| is_found |= extension.extname == name);
+        is_found
     }
 
     /// The schema of this name.

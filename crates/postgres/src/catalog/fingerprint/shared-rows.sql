@@ -9,6 +9,11 @@ SELECT json_object_agg(kind, digest) FROM (
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_operator WHERE oid >= $FIRST_SCANNED
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_cast WHERE oid >= $FIRST_OWN
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_extension
+        -- Citus makes each table that it lists depend on the extension, and may write no other row for it.
+        UNION ALL SELECT 'Routines', objid, xmin FROM pg_depend
+            WHERE refclassid = 'pg_extension'::regclass AND classid = 'pg_class'::regclass
+                AND refobjid = ANY (ARRAY(SELECT oid FROM pg_extension WHERE extname = 'citus'))
+                AND EXISTS (SELECT FROM pg_extension WHERE extname = 'citus')
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_config
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_dict WHERE oid < $FIRST_OWN
         UNION ALL SELECT 'Routines', maptokentype::oid, xmin FROM pg_ts_config_map

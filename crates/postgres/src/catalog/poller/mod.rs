@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use freshet_translate::judge::{FormerKey, Judge, Precedent, RightsWatch};
 use freshet_translate::pgoutput::{Oid, SourceXid};
-use freshet_translate::protections::KeptOff;
+use freshet_translate::protections::{KeptOff, kept_off_among};
 use freshet_translate::system_catalog::rows::PgClass;
 use freshet_translate::{
     Catalog, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
@@ -351,6 +351,7 @@ impl<'a> CatalogPoller<'a> {
             if publication::has_strays(sql, self.source).await? {
                 self.mailbox.has_strays.notify_one();
             }
+            self.source.seen.has_timescaledb.store(view.has_extension("timescaledb"), Relaxed);
             catalog::learn_texts(sql, judge, view, &affected).await?;
             self.mailbox.readings.lock().may_have_private_rows = judge.at(view).may_have_private_rows();
         }
@@ -380,7 +381,7 @@ impl<'a> CatalogPoller<'a> {
             self.rows.read_all(sql, source, &look).await?;
             source.seen.excluded_tables.retain(|oid| self.rows.view().get::<PgClass>(oid).is_some());
             let mut columns = std::mem::take(&mut self.inherited);
-            columns.merge(KeptOff::among(self.tables.schemas.borrow().values(), &source.choices()));
+            columns.merge(kept_off_among(self.tables.schemas.borrow().values(), &source.choices()));
             let keys = self.tables.schemas.borrow().iter().map(|(&oid, schema)| (oid, FormerKey::of(schema))).collect();
             let precedent = Precedent { columns, is_complete: self.has_stream, keys };
             let judge = catalog::new_judge(sql, source, precedent).await?;

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use super::buckets::{Buckets, LOCKED_XIDS};
 use crate::catalog::SNAPSHOT;
 use crate::catalog::fingerprint::{self, BY_INDEX, Digests, Fingerprint, Shared};
-use crate::catalog::rows::{RowReader, Wanted};
+use crate::catalog::rows::{RowReader, Wanted, registries};
 use crate::connection::{Connection, array, in_time};
 use crate::{Result, Source};
 
@@ -126,6 +126,11 @@ impl RowWatch {
         let mut touched = self.read_objects(sql, source, relations.clone(), types, &shared).await?;
         let outdated = self.view().with_outdated_defaults();
         touched.extend(self.read_objects(sql, source, outdated, BTreeSet::new(), &BTreeSet::new()).await?);
+        if !relations.is_empty() || !shared.is_empty() {
+            // An extension moves no rows without a change of the source's own catalogs.
+            let overlay = self.reader.read_again(sql, source, self.view(), &registries(self.view())).await?;
+            touched.extend(self.rows.commit(&overlay));
+        }
         touched.has_changed_routine =
             [Shared::Routines, Shared::DomainChecks, Shared::Orders].iter().any(|it| shared.contains(it));
         touched.has_loosened_type |= shared.contains(&Shared::DomainChecks);

@@ -164,6 +164,28 @@ async fn a_new_exclusion_must_match_a_table() {
     trio.decoder.restart().await;
 }
 
+#[tokio::test]
+async fn a_bare_column_must_match_one_and_keeps_off_any_in_another_case() {
+    let users =
+        r#"CREATE TABLE users (id int PRIMARY KEY, "passwordHash" text); INSERT INTO users VALUES (1, 'hunter');"#;
+    let postgres = source_with(&format!("{ORDERS} {users}")).await;
+    let check = ["source", "check", "--source", &postgres.url(), "--exclude-columns", "passwordHash"];
+    let complaints = ["--exclude-columns passwordhash matches no column", r#"perhaps to '"passwordHash"'"#];
+    assert_mentions(&error_of(freshet().args(check)), &complaints);
+    let mut decoder = decoder_at(&postgres.address, &check[4..]);
+    decoder.start();
+    wait_for_log(&decoder, complaints[0]).await;
+
+    sql(&postgres.connect().await, "ALTER TABLE orders ADD passwordhash text").await;
+    decoder.restart().await;
+    let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    assert_mentions(&trio.wait_until_set_aside("users").await, &[r#"column "passwordHash" in another case"#]);
+    trio.decoder.flags.push(r#"--exclude-columns="passwordHash""#.into());
+    trio.decoder.restart().await;
+    wait_for_answer(&trio.replica, "TABLE users", "1").await;
+    assert_has_no_secret(&trio.decoder);
+}
+
 /// An open job holds the slot back, so that does not show the disk's age.
 #[tokio::test]
 async fn a_decoder_on_an_old_disk_keeps_off_the_column_of_a_table_that_was_renamed_since() {
@@ -353,9 +375,8 @@ async fn the_rows_of_a_table_that_is_not_in_the_list_stay_out_of_a_listed_one() 
     let log = "CREATE TABLE log (id int PRIMARY KEY, was users)";
     let trio = Trio::start_with(&format!("{USERS} {log}"), &["--tables=log"]).await;
     trio.run("INSERT INTO log VALUES (1, '(1,hunter)')").await;
-    trio.catch_up(&trio.replica).await;
-    let promise = async { assert_has_no_secret(&trio.decoder) };
-    expect_failure("unlisted-tables-row-type-is-not-private", Shows::Saying("hunter"), promise).await;
+    assert_mentions(&trio.wait_until_set_aside("log").await, &["users, which is not in --tables", "--lift"]);
+    assert_has_no_secret(&trio.decoder);
 }
 
 #[tokio::test]

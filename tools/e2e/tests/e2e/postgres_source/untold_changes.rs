@@ -1,18 +1,33 @@
 //! Changes of the source of which its stream says nothing.
 
-use super::promises::{PGOUTPUT, follow, wait_for_answer};
+use super::promises::{PGOUTPUT, follow, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio};
-use crate::harness::{Postgres, Shows, expect_failure, rows_or_refusal, sql};
+use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, reads_wal, rows_or_refusal, sql};
+
+const SURGERY: &str = "CREATE EXTENSION pg_surgery; SELECT heap_force_kill('orders', ARRAY['(0,1)'::tid])";
+
+async fn before_surgery() -> Trio {
+    let postgres = Postgres::start_with_extension("pg_surgery", &["wal_level=logical"]).await;
+    sql(&postgres.connect().await, &format!("{ORDERS} INSERT INTO orders VALUES (1), (2)")).await;
+    let trio = follow(postgres, &PGOUTPUT).await;
+    trio.assert_returns("orders").await;
+    trio
+}
 
 #[tokio::test]
 async fn with_pgoutput_a_row_that_pg_surgery_removes_is_gone() {
-    let postgres = Postgres::start_with_extension("pg_surgery", &["wal_level=logical"]).await;
-    let schema = format!("CREATE EXTENSION pg_surgery; {ORDERS} INSERT INTO orders VALUES (1)");
-    sql(&postgres.connect().await, &schema).await;
-    let trio = follow(postgres, &PGOUTPUT).await;
+    let trio = before_surgery().await;
+    trio.run(SURGERY).await;
+    assert_mentions(&trio.wait_until_set_aside("orders").await, &["DROP EXTENSION pg_surgery"]);
+    trio.run("DROP EXTENSION pg_surgery").await;
     trio.assert_returns("orders").await;
-    trio.run("SELECT heap_force_kill('orders', ARRAY['(0,1)'::tid])").await;
-    let shows = Shows::Saying("the number of rows");
+}
+
+#[tokio::test]
+async fn so_it_is_if_pg_surgery_has_come_and_gone_unseen() {
+    let trio = before_surgery().await;
+    trio.run(&format!("{SURGERY}; DROP EXTENSION pg_surgery")).await;
+    let shows = Shows::Saying("a row of orders differs");
     expect_failure("pgoutput-misses-changes-by-pg-surgery", shows, trio.assert_returns("orders")).await;
 }
 
@@ -98,4 +113,25 @@ async fn a_comment_and_an_index_are_in_the_catalog_with_their_commit() {
         },
     )
     .await;
+}
+
+#[tokio::test]
+async fn a_column_that_is_dropped_after_a_rewrite_has_toasted_its_default_leaves_its_table_whole() {
+    let add = "DO $$ BEGIN
+        EXECUTE format('ALTER TABLE orders ADD terms text DEFAULT %L', string_agg(md5(g::text), '')) FROM generate_series(1, 120) g;
+    END $$;";
+    let rest =
+        "CLUSTER orders USING orders_pkey; UPDATE orders SET note = length(terms); ALTER TABLE orders DROP terms";
+    for is_one_transaction in [false, true] {
+        let trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1), (2)")).await;
+        if reads_wal() {
+            wait_for_log(&trio.decoder, "from the WAL from now on").await;
+        }
+        if !is_one_transaction {
+            trio.run(add).await;
+            trio.assert_returns("orders").await;
+        }
+        trio.run(&format!("{} {rest}", if is_one_transaction { add } else { "" })).await;
+        trio.assert_returns("orders").await;
+    }
 }

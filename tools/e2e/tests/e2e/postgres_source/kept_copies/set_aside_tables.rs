@@ -7,7 +7,7 @@ use freshet_net::status::Role;
 use super::super::lost_in_restores::LOST;
 use super::super::{ORDERS, Trio};
 use super::{kept_by, salvage};
-use crate::harness::{Machine, Node, Setting, Shows, assert_mentions, expect_failure, rows_or_refusal, sql, wait_for};
+use crate::harness::{Machine, Node, Setting, assert_mentions, rows_or_refusal, sql, wait_for};
 use crate::security::refusal;
 
 /// A value that sets its table aside.
@@ -263,6 +263,24 @@ async fn a_copy_that_is_held_for_a_namesake_outlasts_the_rotation_of_an_excluded
         let reader = read(copy).await;
         answers.push(rows_or_refusal(&reader.connect().await, "SELECT note FROM orders").await);
     }
-    let promise = async { assert!(answers.contains(&Ok(vec!["lost".to_owned()])), "no copy has the row: {answers:?}") };
-    expect_failure("held-copy-loses-a-replaced-table", Shows::Saying("no copy has the row"), promise).await;
+    assert!(answers.contains(&Ok(vec!["lost".to_owned()])), "no copy has the row: {answers:?}");
+}
+
+#[tokio::test]
+async fn a_held_copy_keeps_a_column_that_is_dropped_beside_an_excluded_one() {
+    let mut trio = Trio::start(
+        "CREATE TABLE orders (id int PRIMARY KEY, note text, total int, card text);
+         INSERT INTO orders VALUES (1, 'first', 7, 'hunter')",
+    )
+    .await;
+    set_orders_aside(&trio).await;
+    trio.run("ALTER TABLE orders DROP total").await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.flags.push("--exclude-columns=orders.card".into());
+    trio.decoder.restart().await;
+    let has_lost_card = async || {
+        let copy = sole_copy(&trio.replica).await;
+        String::from_utf8_lossy(&std::fs::read(copy.join("contents")).ok()?).contains("card").then_some(copy)
+    };
+    assert_eq!(salvage(wait_for("the copy to be replaced", has_lost_card).await, "TABLE orders").await, ["1|first|7"]);
 }

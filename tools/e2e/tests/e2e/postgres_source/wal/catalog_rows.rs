@@ -156,7 +156,7 @@ pub(super) fn random_statement(random: &mut StdRng, compressions: &[String]) -> 
     statement
         .replace("$N", &random.random_range(0..1_000_000).to_string())
         .replace("$LONG", &long_text)
-        .replace("$SYSTEM", SystemTable::ALL.choose(random).unwrap().name())
+        .replace("$SYSTEM", SystemTable::built_in().choose(random).unwrap().name())
         .replace("$METHOD", compressions.choose(random).unwrap())
 }
 

@@ -8,10 +8,11 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use freshet_types::TableName;
-use freshet_types::name::quoted;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::TableName;
+use crate::name::quoted;
 
 /// What `--lift` calls the protection of tables with row security.
 pub const ROW_SECURITY: &str = "row-security";
