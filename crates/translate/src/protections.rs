@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_types::protections::WHOLE_TABLE;
 pub use freshet_types::protections::{KeptOff, Protections};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::choices::Choices;
-use super::pgoutput::Oid;
+use super::pgoutput::{Oid, SourceXid};
 use super::schema::TableSchema;
 
 /// The tables that `--exclude` has named, whatever they are called now, each with that entry of the flag.
@@ -23,8 +24,17 @@ struct Remembered {
     is_saved: bool,
 }
 
+/// Digests of a table's name, of its first column's row, and of its [tenure](tenure_mark). One migration seldom changes all.
+pub(crate) type Marks = [u32; 3];
+
+/// A digest that stays the same only while a table keeps its name all the time. A rename or a move writes the table's
+/// row type, and so does a new owner.
+pub fn tenure_mark(schema: Oid, table: &str, row_type_writer: SourceXid) -> u32 {
+    xxh3_64(format!("{schema} {row_type_writer} {table}").as_bytes()) as u32
+}
+
 /// So many of a table's latest marks are kept.
-const MARKS_MAX: usize = 16;
+const MARKS_MAX: usize = 24;
 /// A restore may bring a dropped table back, so the latest of those are remembered too.
 const DROPPED_MAX: usize = 1000;
 
@@ -33,7 +43,7 @@ const DROPPED_MAX: usize = 1000;
 struct Exclusion {
     /// The entry of `--exclude` that has named it.
     flag: String,
-    /// Digests of the names and the first columns that it has been seen with.
+    /// The latest [`Marks`] that it has been seen with.
     marks: Vec<u32>,
     /// It has been dropped, or the source has lost commits. Its oid may now be a stranger's, which has none of the marks.
     is_in_doubt: bool,
@@ -92,6 +102,11 @@ impl ExcludedTables {
         self.0.lock().tables.iter().filter(|(_, it)| it.flag == flag && !it.is_in_doubt).map(|(&oid, _)| oid).collect()
     }
 
+    /// Whether an excluded table has been seen with this mark.
+    pub fn has_mark(&self, table: Oid, mark: u32) -> bool {
+        self.0.lock().tables.get(&table).is_some_and(|known| known.marks.contains(&mark))
+    }
+
     /// Notes that this entry of `--exclude` may have named a table while no judge looked.
     pub fn suspect(&self, table: Oid, flag: &str) {
         let exclusion = || Exclusion { flag: flag.into(), marks: Vec::new(), is_in_doubt: false };
@@ -101,7 +116,7 @@ impl ExcludedTables {
     }
 
     /// The entry of `--exclude` that has once named the table with this oid and these marks.
-    pub(crate) fn flag_of(&self, table: Oid, marks: impl FnOnce() -> [u32; 2]) -> Option<String> {
+    pub(crate) fn flag_of(&self, table: Oid, marks: impl FnOnce() -> Marks) -> Option<String> {
         let known = self.0.lock().tables.get(&table).cloned()?;
         // One with no marks has only just come under suspicion, on the source as it is now.
         (!known.is_in_doubt || known.marks.is_empty() || marks().iter().any(|mark| known.marks.contains(mark)))
@@ -109,7 +124,7 @@ impl ExcludedTables {
     }
 
     /// Notes that a table is excluded. Returns whether its first mark is new.
-    pub(crate) fn note(&self, table: Oid, flag: &str, marks: [u32; 2]) -> bool {
+    pub(crate) fn note(&self, table: Oid, flag: &str, marks: Marks) -> bool {
         let mut remembered = self.0.lock();
         let former = remembered.tables.remove(&table);
         let mut all = former.as_ref().map(|it| it.marks.clone()).unwrap_or_default();

@@ -83,10 +83,6 @@ impl Streaming<'_> {
         let (mut meter, mut flood) = (CopyMeter::default(), FloodWatch::since(Instant::now()));
         let mut are_roles_overdue = false;
         let mut has_inherited = !self.translator.log.catalog().kept_off_before.clone().without_tables().0.is_empty();
-        // The first frame saves a new entry of `--exclude`, and may leave before the catalog has been judged.
-        if self.session.source.seen.excluded_tables.has_news() {
-            self.session.source.seen.excluded_tables.save_in(&mut self.translator.log.catalog_mut().kept_off_before);
-        }
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
             let mut sequences = None;

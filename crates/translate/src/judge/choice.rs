@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Judge, Judging};
 use crate::choices::ColumnName;
 use crate::pgoutput::Oid;
+use crate::protections::{Marks, tenure_mark};
 use crate::schema::ColumnNumber;
 use crate::system_catalog::View;
 use crate::system_catalog::rows::{
@@ -72,11 +73,13 @@ pub(super) fn schema_of_candidate(view: View, class: &PgClass) -> Option<PgNames
     (!matches!(&*schema.nspname, "pg_catalog" | "information_schema")).then_some(schema)
 }
 
-/// Digests of a table's name and of its first column's row. One migration seldom changes both.
-fn marks(view: View, class: &PgClass) -> [u32; 2] {
+fn marks(view: View, class: &PgClass) -> Marks {
     let first = view.of::<PgAttribute>(class.oid).into_iter().next().unwrap_or_default();
     let column = format!("{} {} {} {}", first.xmin, first.atttypid, first.attnotnull, first.attname);
-    [format!("{} {}", class.relnamespace, class.relname), column].map(|text| xxh3_64(text.as_bytes()) as u32)
+    let [name, column] =
+        [format!("{} {}", class.relnamespace, class.relname), column].map(|text| xxh3_64(text.as_bytes()) as u32);
+    let row_type = view.get::<PgType>(class.reltype).unwrap_or_default();
+    [name, column, tenure_mark(class.relnamespace, &class.relname, row_type.xmin)]
 }
 
 impl Judge {
@@ -96,7 +99,7 @@ impl Judge {
             let is_renamed = self.rules.once_excluded.note(oid, flag, marks(view, &table.class));
             if is_renamed && name != *flag && !table.class.relispartition {
                 warn!(
-                    "table {name} is kept off the replicas, because it was excluded as {flag}; \
+                    "table {name} is kept off the replicas, because it was, or may have been, excluded as {flag}; \
                      if they may show it, give the decoder --lift exclude={name}"
                 );
             }

@@ -20,6 +20,8 @@ pub struct Touched {
     pub catalogs: BTreeSet<SystemTable>,
     /// Those that have been dropped too.
     pub relations: BTreeSet<Oid>,
+    /// The tables that have been made.
+    pub new_tables: BTreeSet<Oid>,
     /// The names that a relation has taken or given up, in some schema.
     pub relation_names: BTreeSet<String>,
     /// The relations that have gained or lost a child.
@@ -54,6 +56,7 @@ impl Touched {
     pub fn extend(&mut self, later: Touched) {
         self.catalogs.extend(later.catalogs);
         self.relations.extend(later.relations);
+        self.new_tables.extend(later.new_tables);
         self.relation_names.extend(later.relation_names);
         self.parents.extend(later.parents);
         self.types.extend(later.types);
@@ -107,6 +110,7 @@ impl Touched {
             self.relations.extend(table.is_of_relations().then_some(owner));
             match row {
                 Row::PgClass(class) => {
+                    self.new_tables.extend((old.is_none() && b"rp".contains(&class.relkind)).then_some(class.oid));
                     self.types.extend((class.reloftype != 0).then_some(class.reloftype));
                     self.relation_names.extend((!keeps_name && class.relkind != b't').then(|| class.relname.clone()));
                 }

@@ -28,6 +28,7 @@ use std::time::Duration;
 use freshet_translate::judge::{FormerKey, Judge, Precedent, RightsWatch};
 use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::protections::{KeptOff, kept_off_among};
+use freshet_translate::system_catalog::SystemTable;
 use freshet_translate::system_catalog::rows::PgClass;
 use freshet_translate::{
     Catalog, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
@@ -42,6 +43,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::currency;
 use super::large_objects::LargeObjects;
 use super::overrides::OverrideWatch;
+use super::unseen_names;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time, wal};
 use crate::history::timeline::TimelineWatch;
@@ -115,6 +117,8 @@ pub(crate) struct CatalogPoller<'a> {
     /// The columns that a later stream than ours has kept off. The first reading takes them into `tables`.
     inherited: KeptOff,
     rows: RowWatch,
+    /// No table with a higher oid has been read. It is `None` before the first reading of all.
+    newest_relation: Option<Oid>,
     /// `None` until a connection's first reading.
     judge: Option<Judge>,
     tables: ChosenTables,
@@ -196,6 +200,7 @@ impl<'a> CatalogPoller<'a> {
             has_stream: known.is_whole,
             inherited: known.kept_off_before.clone().without_tables(),
             rows,
+            newest_relation: None,
             judge: None,
             tables: ChosenTables::of(known),
             overrides: (*known.overrides).clone(),
@@ -377,9 +382,17 @@ impl<'a> CatalogPoller<'a> {
     /// Brings the rows up to the snapshot of `look`, and reads the overrides that may differ there.
     async fn read_rows(&mut self, look: Look) -> Result<Found> {
         let (sql, source) = (&mut self.sql, self.source);
+        let known = self.tables.schemas.subscribe();
+        let is_known_name =
+            |schema: &str, table: &str| known.borrow().values().any(|it| it.schema == schema && it.table == table);
         let Some(judge) = &mut self.judge else {
+            if let Some(newest) = self.newest_relation {
+                unseen_names::keep_off_newer(sql, source, newest, &is_known_name).await?;
+            }
             self.rows.read_all(sql, source, &look).await?;
             source.seen.excluded_tables.retain(|oid| self.rows.view().get::<PgClass>(oid).is_some());
+            let relations = self.rows.view().keys(SystemTable::PgClass, 0..=Oid::MAX);
+            self.newest_relation = relations.last().map(|key| key.parts[0]);
             let mut columns = std::mem::take(&mut self.inherited);
             columns.merge(kept_off_among(self.tables.schemas.borrow().values(), &source.choices()));
             let keys = self.tables.schemas.borrow().iter().map(|(&oid, schema)| (oid, FormerKey::of(schema))).collect();
@@ -396,6 +409,8 @@ impl<'a> CatalogPoller<'a> {
             return Ok(Found::default());
         }
         let view = self.rows.view();
+        unseen_names::keep_off_new(sql, source, (view, &touched), &is_known_name).await?;
+        self.newest_relation = self.newest_relation.max(touched.new_tables.last().copied());
         let affected = judge.affected(view, &touched);
         self.has_loosened |= touched.has_loosened_type
             || touched.loosened.iter().any(|oid| self.tables.schemas.borrow().contains_key(oid));

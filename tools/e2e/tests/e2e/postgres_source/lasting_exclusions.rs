@@ -5,12 +5,12 @@ use freshet_log::control;
 use freshet_net::status::Role;
 use freshet_translate::protections::Protections;
 
-use super::promises::{WAL, drop_slots, wait_for_answer, wait_for_log};
+use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_answer, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::takeover::{put_back, snapshot_disk};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::formats::upgrade::inherit_row_security;
-use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for, within};
+use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for};
 
 const AUDIT: &str = "
     CREATE SCHEMA attic;
@@ -92,19 +92,31 @@ async fn so_does_one_that_is_unlike_any_which_has_had_that_name() {
     trio.run("DROP TABLE audit; CREATE TABLE audit (line text CONSTRAINT by_line PRIMARY KEY)").await;
     trio.run("ALTER TABLE audit RENAME TO trail").await;
     trio.decoder.restart().await;
-    let kept_off = assert_kept_off(&trio, &["trail"]);
-    expect_failure("table-that-leaves-no-trace-escapes-its-exclusion", Shows::Saying("trail is replicated"), kept_off)
-        .await;
+    assert_kept_off(&trio, &["trail"]).await;
 }
 
-/// Starts a decoder, and kills it as soon as it has saved an entry of `--exclude`. Returns what it has saved by then.
+#[tokio::test]
+async fn so_does_one_that_has_had_it_only_between_two_readings() {
+    let trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &[PGOUTPUT, ["--exclude", "audit,pay"]].concat()).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.pause();
+    trio.run("DROP TABLE audit; CREATE TABLE audit (line text CONSTRAINT by_line PRIMARY KEY)").await;
+    trio.run("INSERT INTO audit VALUES ('hunter'); ALTER TABLE audit RENAME TO trail").await;
+    trio.run("CREATE TABLE pairs (a int, b int)").await;
+    trio.run("ALTER TABLE pairs ADD PRIMARY KEY (a, b)").await;
+    trio.decoder.resume();
+    trio.assert_returns("pairs").await;
+    assert_kept_off(&trio, &["trail"]).await;
+}
+
+/// Starts a decoder, and kills it as soon as it has saved an exclusion. Returns what it has saved by then.
 async fn kill_once_it_has_an_exclusion(decoder: &mut Node) -> Protections {
     let (env, path) = (Env::system(), decoder.data.join("protections"));
     decoder.start();
     let saved = wait_for("the flag to be saved", async || {
+        let has_one = |it: &Protections| !it.choices.excluded.is_empty() || !it.choices.excluded_columns.is_empty();
         // The next version may follow within a few milliseconds.
-        (0..2000)
-            .find_map(|_| control::read(&env, &path).ok()?.filter(|it: &Protections| !it.choices.excluded.is_empty()))
+        (0..2000).find_map(|_| control::read(&env, &path).ok()?.filter(has_one))
     })
     .await;
     decoder.kill();
@@ -139,6 +151,21 @@ async fn a_later_exclusion_is_saved_together_with_its_tables() {
     let saved = kill_once_it_has_an_exclusion(&mut trio.decoder).await;
     let oids = trio.run("SELECT oid FROM pg_class WHERE relname IN ('audit', 'pay', 'pay_1') ORDER BY oid").await;
     assert_eq!(Vec::from_iter(saved.kept_off.0.keys().map(|(oid, _)| oid.to_string())), oids);
+}
+
+#[tokio::test]
+async fn so_is_one_of_columns_even_if_the_source_has_lost_commits() {
+    let mut trio = Trio::start(&format!("{ORDERS} {USERS} {AUDIT}")).await;
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_returns("orders").await;
+    trio.decoder.kill();
+    trio.restore(&backup).await;
+    trio.decoder.flags.extend(["--exclude=audit", "--exclude-columns=users.password"].map(String::from));
+    let saved = kill_once_it_has_an_exclusion(&mut trio.decoder).await;
+    let oids = trio.run("SELECT unnest('{users, audit}'::regclass[])::oid").await;
+    let [users, audit] = [0, 1].map(|at| oids[at].parse().unwrap());
+    assert_eq!((Vec::from_iter(saved.kept_off.columns_of(users)), saved.kept_off.has_table(audit)), (vec![2], true));
 }
 
 #[tokio::test]
@@ -441,17 +468,21 @@ async fn a_table_that_is_rotated_unseen_stays_excluded_with_a_new_owner_or_once_
 }
 
 #[tokio::test]
-async fn a_new_owner_is_no_trace_of_an_excluded_name() {
+async fn a_new_owner_puts_a_table_in_doubt_only_if_the_excluded_name_has_been_free() {
     let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} CREATE ROLE app"), &["--exclude", "audit,pay"]).await;
+    trio.catch_up(&trio.replica).await;
     trio.decoder.kill();
     trio.run("CREATE TABLE tags (LIKE audit INCLUDING ALL); CREATE TABLE attic.audit (LIKE audit INCLUDING ALL)").await;
     trio.run("ALTER TABLE tags OWNER TO app; ALTER TABLE attic.audit OWNER TO app").await;
     trio.decoder.restart().await;
-    let both = "SELECT count(*) FROM tags, attic.audit";
-    let promise = within(5, "the new tables", wait_for_answer(&trio.replica, both, "0"));
-    expect_failure("never-renamed-table-is-taken-for-an-excluded-one", Shows::Saying("the new tables"), promise).await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM tags, attic.audit", "0").await;
 
-    trio.decoder.flags.extend(["--lift", "exclude=tags", "--lift", "exclude=attic.audit"].map(String::from));
+    trio.decoder.kill();
+    trio.run("ALTER TABLE audit RENAME TO away; CREATE TABLE labels (name text PRIMARY KEY)").await;
+    trio.run("ALTER TABLE labels OWNER TO app; ALTER TABLE away RENAME TO audit").await;
     trio.decoder.restart().await;
-    wait_for_answer(&trio.replica, both, "0").await;
+    assert_kept_off(&trio, &["labels"]).await;
+    trio.decoder.flags.push("--lift=exclude=labels".into());
+    trio.decoder.restart().await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM labels", "0").await;
 }

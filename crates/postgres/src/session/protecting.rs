@@ -1,0 +1,33 @@
+//! Gives a session's catalog the present flags.
+//!
+//! Invariant: no frame saves an exclusion without the tables and columns that it names. A decoder may end after any
+//! frame, and a rename before the next start would then escape the exclusion.
+
+use freshet_translate::Catalog;
+use freshet_translate::judge::Precedent;
+use freshet_translate::protections::{KeptOff, kept_off_among};
+
+use crate::connection::Connection;
+use crate::{Result, Source, catalog};
+
+/// Call this before the session's first frame. `inherited` has been kept off by a stream that this decoder lacks.
+pub(super) async fn take_up_flags(
+    sql: &mut Connection,
+    source: &Source,
+    known: &mut Catalog,
+    inherited: KeptOff,
+) -> Result<()> {
+    let choices = source.choices();
+    let has_new_columns = !choices.excluded_columns.is_subset(&known.choices.excluded_columns);
+    known.choices.take_up(choices);
+    known.kept_off_before.merge(inherited);
+    // A first copy lists its tables before it sends a frame.
+    if has_new_columns && known.origin.is_some() {
+        let tables = catalog::schemas_keeping_off(sql, source, &Precedent::of(known)).await?;
+        let mut named = kept_off_among(tables.iter(), &known.choices);
+        named.0.retain(|_, name| !name.is_empty());
+        known.kept_off_before.merge(named);
+    }
+    source.seen.excluded_tables.save_in(&mut known.kept_off_before);
+    Ok(())
+}
