@@ -126,6 +126,7 @@ pub struct Seen {
     lacks_a_second_sender: AtomicBool,
     front_end: parking_lot::Mutex<KnownFrontEnd>,
     excluded_tables: Arc<freshet_translate::protections::ExcludedTables>,
+    judged_columns: Arc<freshet_translate::protections::ExcludedColumns>,
 }
 
 /// What [`choose_front_end`] goes by, and what it has come to.

@@ -24,6 +24,21 @@ struct Remembered {
     is_saved: bool,
 }
 
+/// What the judge that feeds the stream has decided about columns so far. The catalog's mirror goes by this.
+#[derive(Default)]
+pub struct ExcludedColumns(Mutex<KeptOff>);
+
+impl ExcludedColumns {
+    /// The columns as of the last judgement.
+    pub fn latest(&self) -> KeptOff {
+        self.0.lock().clone()
+    }
+
+    pub(crate) fn note(&self, table: Oid, columns: &KeptOff) {
+        replace_columns(&mut self.0.lock(), table, columns);
+    }
+}
+
 /// Digests of a table's name, of its first column's row, and of its [tenure](tenure_mark). One migration seldom changes all.
 pub(crate) type Marks = [u32; 3];
 
@@ -172,4 +187,10 @@ pub fn kept_off_among<'a>(tables: impl Iterator<Item = &'a TableSchema>, choices
         }
     }
     kept_off
+}
+
+/// Puts a new account of one table's columns in the place of the last.
+pub(crate) fn replace_columns(all: &mut KeptOff, table: Oid, columns: &KeptOff) {
+    all.0.extract_if((table, 0)..=(table, u16::MAX), |_, _| true).for_each(drop);
+    all.0.extend(columns.0.clone());
 }

@@ -140,7 +140,8 @@ pub(crate) async fn new_judge(sql: &mut Connection, source: &Source, precedent: 
     let query = without_comments(include_str!("facts.sql")).replace("$NAMES", &literals.join(", "));
     let (facts, cut): (ServerFacts, Vec<String>) = sql.ask_names(&query).await?;
     let (cut, encoding) = (BTreeMap::from_iter(typed.into_iter().zip(cut)), sql.encoding().await?);
-    Ok(Judge::new(rules(&mut |name| cut[name].clone()), ServerFacts { encoding, ..facts }, precedent))
+    let rules = rules(&mut |name| cut[name].clone()).telling(source.seen.judged_columns.clone());
+    Ok(Judge::new(rules, ServerFacts { encoding, ..facts }, precedent))
 }
 
 /// Has the judge learn the texts that it lacks for these tables. Usually that takes no query.

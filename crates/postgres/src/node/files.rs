@@ -136,6 +136,11 @@ impl Files {
         read_protections(&shell.env, &shell.options.data.join(PROTECTIONS_FILE))
     }
 
+    /// Gives a directory whose stream is not open other protections.
+    pub fn replace_protections_in(shell: &Shell, protections: &Protections) -> Result<(), Fault> {
+        control::write(&shell.env, &shell.options.data.join(PROTECTIONS_FILE), protections)
+    }
+
     fn keep_protections(&mut self, catalog: &Catalog) -> Result<(), Fault> {
         let protections = catalog.protections();
         if self.protections.as_ref() != Some(&protections) {

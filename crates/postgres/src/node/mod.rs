@@ -86,6 +86,7 @@ struct Node {
     first_awaited_replica: OnceLock<Instant>,
     /// See [`Node::has_forgotten`].
     has_forgotten: AtomicBool,
+    hearsay: Mutex<protections::Hearsay>,
     from_replicas: Mutex<from_replicas::Attempt>,
     /// See [`rivals`].
     has_rival: AtomicBool,
@@ -143,6 +144,7 @@ pub fn start_decoder(
         started_at: Instant::now(),
         first_awaited_replica: OnceLock::new(),
         has_forgotten: AtomicBool::default(),
+        hearsay: Mutex::default(),
         from_replicas: Mutex::default(),
         has_rival: AtomicBool::default(),
         term: Mutex::default(),
@@ -198,7 +200,8 @@ impl FrontEnd for Node {
             self.is_opening.store(true, Relaxed);
             (*self.status.phase.lock(), *self.usable.lock(), *self.followed.lock()) = Default::default();
             self.status.slot.note_lost();
-            match self.shell.close(files.sorter).await {
+            let fault = self.shell.close(files.sorter).await;
+            match self.save_late_protections().err().or(fault) {
                 Some(Fault::Diverged(why) | Fault::TooFarBehind(why)) => return StreamEnd::Refill(why),
                 None if is_to_begin_again => {}
                 fault => return fault.unwrap_or(Fault::Stopping).into(),

@@ -2,15 +2,16 @@
 //!
 //! Invariant: no protection ends with the stream that had it. A stream that is emptied leaves its protections in a file. If
 //! the whole disk is new or old, the replicas have them. If none says, and [the source shows](crate::slot::traces) that
-//! there were some, no session begins.
+//! there were some, no session begins. If it shows nothing either, the start looks like a first one. Then each replica that
+//! comes back from an earlier stream is asked before it is served, and the new stream goes if it keeps less off.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_net::peer::{self, Message, RETRY_PAUSE, Request, STALE_AFTER};
+use freshet_net::peer::{self, Broken, Message, RETRY_PAUSE, Request, STALE_AFTER};
 use freshet_translate::choices::Choices;
 use freshet_translate::protections::{KeptOff, Protections};
-use freshet_types::{DatabaseId, Fault, Lsn};
+use freshet_types::{Comparison, DatabaseId, Fault, Lsn, Tip};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -34,7 +35,49 @@ pub(super) struct Inherited {
     pub exclusions: Choices,
 }
 
+/// What this run of the decoder has heard of the streams before its own.
+#[derive(Default)]
+pub(super) enum Hearsay {
+    /// Its disk or a replica has told it, or it has begun no stream.
+    #[default]
+    Enough,
+    /// It has begun a stream by its flags alone.
+    Nothing,
+    /// A replica has these, and our stream lacks some of them.
+    Late(Box<Protections>),
+}
+
 impl Node {
+    /// Fails, and ends our stream, if that would send this replica what an earlier one has kept off it.
+    pub(super) async fn check_returning_replica(&self, replica: &str, tip: Tip) -> Result<(), Broken> {
+        let Ok(stream) = self.shell.stream() else { return Ok(()) };
+        let is_of_earlier_stream = !replica.is_empty() && tip.term.is_some() && stream.compare(tip) != Comparison::Same;
+        if !is_of_earlier_stream || matches!(*self.hearsay.lock(), Hearsay::Enough) {
+            return Ok(());
+        }
+        let Some((_, (_, theirs))) = self.ask_protections(replica).await else { return Ok(()) };
+        let ours = self.released.borrow().catalog.protections().kept_off;
+        let is_lacking =
+            |(column, name): (_, &String)| !name.is_empty() && ours.0.get(column).is_none_or(String::is_empty);
+        if self.check_protections(&theirs.choices).is_ok() && !theirs.kept_off.0.iter().any(is_lacking) {
+            return Ok(());
+        }
+        *self.hearsay.lock() = Hearsay::Late(theirs.into());
+        let why = format!("more has been kept off the replica {replica} than this stream keeps off");
+        stream.fail(Fault::Diverged(why.clone()));
+        Err(Broken::Peer(why))
+    }
+
+    /// Leaves what a replica has told late in the place of the protections of a stream that has been closed.
+    pub(super) fn save_late_protections(&self) -> Result<(), Fault> {
+        let mut hearsay = self.hearsay.lock();
+        if let Hearsay::Late(protections) = &*hearsay {
+            Files::replace_protections_in(&self.shell, protections)?;
+            *hearsay = Hearsay::Enough;
+        }
+        Ok(())
+    }
+
     /// Whether our settings keep off the replicas all that these have.
     pub(super) fn check_protections(&self, earlier: &Choices) -> Result<(), String> {
         self.source.choices().check_keep(earlier, &self.source.lifted, self.decoders.is_empty())
@@ -105,6 +148,10 @@ impl Node {
         }
         let is_news = |&(at, _): &(Lsn, _)| files.catalog.1.whole_copy().is_none() || at > files.stream.received();
         inherited.extend(recollection.filter(is_news).map(|(_, protections)| protections));
+        // A partner would only give an emptied decoder the same stream again.
+        if !files.is_usable() && inherited.is_empty() && self.decoders.is_empty() {
+            *self.hearsay.lock() = Hearsay::Nothing;
+        }
         let mut earlier = inherited.iter().map(|it| &it.choices).chain([&files.catalog.1.choices]);
         let keeps_off = earlier.clone().any(Choices::keeps_guarded_tables_off);
         self.source.seen.has_kept_guarded_tables_off.store(keeps_off, Relaxed);

@@ -53,6 +53,9 @@ impl Service for Node {
             true => self.shell.stream(),
             false => Err(Broken::Peer("it is filling itself".into())),
         };
+        if let Request::Commits { follower, tip, .. } | Request::Watch { follower, tip } = &request {
+            self.check_returning_replica(follower, *tip).await?;
+        }
         let followed = self.followed.lock().clone();
         match request {
             Request::Partner(request) => self.answer_partner(request, link).await,

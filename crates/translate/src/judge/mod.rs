@@ -41,8 +41,8 @@ pub use texts::{Expressions, TextKey, TextKind};
 use typing::Typing;
 
 use crate::pgoutput::Oid;
-use crate::protections::kept_off_among;
-use crate::schema::{ColumnNumber, TableSchema};
+use crate::protections::{kept_off_among, replace_columns};
+use crate::schema::TableSchema;
 use crate::system_catalog::rows::{PgClass, PgNamespace, PgPublication};
 use crate::system_catalog::{SystemTable, Touched, View};
 
@@ -148,9 +148,9 @@ impl Judge {
 
     /// Notes what a table has been judged to be at a commit. `None` if it is not chosen.
     pub fn remember(&mut self, oid: Oid, schema: Option<&TableSchema>) {
-        let columns = &mut self.precedent.columns.0;
-        columns.extract_if((oid, 0)..=(oid, ColumnNumber::MAX), |_, _| true).for_each(drop);
-        columns.extend(kept_off_among(schema.into_iter(), &self.rules.choices).0);
+        let columns = kept_off_among(schema.into_iter(), &self.rules.choices);
+        replace_columns(&mut self.precedent.columns, oid, &columns);
+        self.rules.judged_columns.note(oid, &columns);
         match schema {
             Some(schema) => self.precedent.keys.insert(oid, FormerKey::of(schema)),
             None => self.precedent.keys.remove(&oid),

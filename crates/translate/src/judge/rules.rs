@@ -9,7 +9,7 @@ use serde::Deserialize;
 use crate::characters::Encoding;
 use crate::choices::{Choices, ColumnName};
 use crate::pgoutput::Oid;
-use crate::protections::ExcludedTables;
+use crate::protections::{ExcludedColumns, ExcludedTables};
 
 /// The operator's flags, with each name as the source's catalog would have it.
 pub struct Rules {
@@ -21,6 +21,8 @@ pub struct Rules {
     pub(super) excluded: BTreeSet<TableName<'static>>,
     /// Tables that have had one of those names, or have been partitions of such a table.
     pub(super) once_excluded: Arc<ExcludedTables>,
+    /// Where the judge tells of its decisions about columns.
+    pub(super) judged_columns: Arc<ExcludedColumns>,
     /// `--lift` releases these from their past, with their partitions.
     pub(super) lifted_tables: BTreeSet<TableName<'static>>,
     pub(super) excluded_columns: Vec<ColumnName>,
@@ -51,7 +53,22 @@ impl Rules {
             |it: &ColumnName| ColumnName { schema: cut(&it.schema), table: cut(&it.table), column: cut(&it.column) };
         let excluded_columns = choices.excluded_columns.iter().map(&mut cut_column).collect();
         let lifted_columns = lifted_columns.iter().map(cut_column).collect();
-        Rules { choices, publication, tables, excluded, once_excluded, lifted_tables, excluded_columns, lifted_columns }
+        Rules {
+            choices,
+            publication,
+            tables,
+            excluded,
+            once_excluded,
+            judged_columns: Arc::default(),
+            lifted_tables,
+            excluded_columns,
+            lifted_columns,
+        }
+    }
+
+    /// The same rules, for a judge that tells `judged_columns` of all that it [remembers](super::Judge::remember).
+    pub fn telling(self, judged_columns: Arc<ExcludedColumns>) -> Rules {
+        Rules { judged_columns, ..self }
     }
 
     pub(super) fn is_given_publication(&self) -> bool {

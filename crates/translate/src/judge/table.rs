@@ -247,7 +247,7 @@ impl Judging<'_> {
             is_generated: row.attgenerated != 0,
             is_excluded: column.is_excluded(),
             // One that cannot be read counts as too long, so a copy finds out whether any row has it.
-            missing: (row.atthasmissing && row.attmissingval != MissingValue::None)
+            missing: (row.atthasmissing && !column.is_excluded() && row.attmissingval != MissingValue::None)
                 .then(|| self.missing_text(column).unwrap_or_else(|| "?".repeat(MISSING_BYTES_MAX + 1))),
             may_toast_missing: row.atthasmissing && row.attlen == -1 && row.attmissingval.is_long(),
             types: typing.types.clone(),

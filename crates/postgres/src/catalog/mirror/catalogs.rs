@@ -8,6 +8,7 @@ use freshet_types::mirror::MirroredRelation;
 use postgres_protocol::escape::escape_identifier;
 use serde::Deserialize;
 
+use super::withheld::Withheld;
 use crate::connection::array;
 
 /// A query for the [`Catalogs`].
@@ -129,7 +130,7 @@ impl Catalogs {
     }
 
     /// For each of the catalogs at these places: its name as replicas know it, and a query for its rows in a range.
-    pub fn rows_within(&self, places: &[u8], range: OidRange) -> Vec<(String, String)> {
+    pub fn rows_within(&self, places: &[u8], range: OidRange, withheld: &Withheld) -> Vec<(String, String)> {
         let listed = self.0.keys().zip(0..).filter(|(_, place)| places.contains(place));
         let listed: Vec<_> = listed.map(|(name, _)| name.as_str()).collect();
         // A table may have only the system's columns, which are in no digest.
@@ -138,12 +139,17 @@ impl Catalogs {
             pairs.any(|(companion, main)| companion == name && (listed.contains(&main) || !self.0.contains_key(main)))
         };
         let wanted = self.0.iter().filter(|(name, _)| listed.contains(&name.as_str()) || is_implied(name.as_str()));
-        wanted.map(|(name, relation)| (format!("pg_catalog.{name}"), self.rows_of(name, relation, range))).collect()
+        wanted
+            .map(|(name, relation)| (format!("pg_catalog.{name}"), self.rows_of(name, relation, range, withheld)))
+            .collect()
     }
 
-    fn rows_of(&self, name: &str, relation: &SystemRelation, range: OidRange) -> String {
+    fn rows_of(&self, name: &str, relation: &SystemRelation, range: OidRange, withheld: &Withheld) -> String {
         let columns = relation.mirrored.columns.iter().map(|column| match column.type_oid {
             _ if column.is_withheld => "NULL".to_owned(),
+            _ if column.name == "attmissingval" => {
+                format!("CASE WHEN NOT {} THEN attmissingval END", withheld.column())
+            }
             REGPROC => format!("{}::oid", escape_identifier(&column.name)),
             _ => escape_identifier(&column.name),
         });
@@ -152,7 +158,10 @@ impl Catalogs {
         let readable = if name == "pg_authid" { "pg_roles" } else { name };
         let (columns, condition) = (columns.collect::<Vec<_>>().join(", "), self.is_within(relation, range));
         let is_lasting = relation.is_lasting(name, range);
-        format!("SELECT {columns} FROM {readable} WHERE {condition} AND {is_lasting} LIMIT {limit}")
+        let is_withheld = if name == "pg_attrdef" { withheld.default_of_column() } else { "false".into() };
+        format!(
+            "SELECT {columns} FROM {readable} WHERE {condition} AND {is_lasting} AND NOT {is_withheld} LIMIT {limit}"
+        )
     }
 
     fn is_within(&self, relation: &SystemRelation, range: OidRange) -> String {

@@ -5,7 +5,7 @@ WITH class AS (
 ), styles (pretty) AS (
     VALUES (false), (true)
 ), trees (tree, relation) AS (
-    SELECT adbin, adrelid FROM pg_attrdef WHERE adrelid = ANY ($RELATIONS)
+    SELECT adbin, adrelid FROM pg_attrdef WHERE adrelid = ANY ($RELATIONS) AND NOT $IS_WITHHELD
     UNION ALL SELECT conbin, conrelid FROM pg_constraint WHERE conrelid = ANY ($RELATIONS) AND conrelid $IN_SHARD
     UNION ALL SELECT tree, indrelid FROM pg_index, LATERAL (VALUES (indexprs), (indpred)) AS _ (tree)
         WHERE indrelid = ANY ($RELATIONS)

@@ -13,6 +13,7 @@ mod reading;
 mod sequences;
 mod shards;
 mod trouble;
+mod withheld;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -144,6 +145,7 @@ impl<'a> MirrorReader<'a> {
         loop {
             let after = self.mailbox.readings.lock().latest.number;
             self.began = Instant::now();
+            self.shards.withhold(withheld::Withheld::of(self.source));
             while !reading::run(sql, &mut self.shards, &mut self.pages, &|pages| offer(pages, &self.parts)).await? {
                 self.send_pages().await?;
             }

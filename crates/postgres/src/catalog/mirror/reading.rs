@@ -21,6 +21,7 @@ use super::catalogs::OidRange;
 use super::pages::Pages;
 use super::shards::{Content, PrintedRoutine, PrintedView, Shards, ask};
 use super::trouble::Gaps;
+use super::withheld::Withheld;
 use crate::catalog::overrides::VIEWS as VIEW_DIGESTS;
 use crate::catalog::routines;
 use crate::connection::{Connection, Refusal, array, in_time};
@@ -75,9 +76,9 @@ pub(super) async fn run(
                     shards.is_partly_read = true;
                     break 'reading;
                 }
-                let (fetch_rows, gaps) = (&mut fetch_rows, Gaps::default());
-                let reading = ShardReading { sql, pages, offer, fetch_rows, range, gaps, has_gaps: false };
-                let content = reading.run(shards.catalogs.rows_within(&shard.catalogs, range)).await?;
+                let (fetch_rows, gaps, withheld) = (&mut fetch_rows, Gaps::default(), &shards.withheld);
+                let reading = ShardReading { sql, pages, offer, fetch_rows, range, withheld, gaps, has_gaps: false };
+                let content = reading.run(shards.catalogs.rows_within(&shard.catalogs, range, withheld)).await?;
                 unchecked_bytes += shard.content.insert(content).unchecked_bytes();
             }
         }
@@ -158,6 +159,7 @@ struct ShardReading<'a> {
     /// How many rows to fetch at once of each relation, as its last ones have shown.
     fetch_rows: &'a mut BTreeMap<String, usize>,
     range: OidRange,
+    withheld: &'a Withheld,
     gaps: Gaps,
     has_gaps: bool,
 }
@@ -263,7 +265,8 @@ impl ShardReading<'_> {
             concat!(include_str!("view-texts.sql"), ";\n", include_str!("definitions.sql"), ";\nROLLBACK TO clean")
                 .replace("$RELATIONS", &relations)
                 .replace("$IN_SHARD", &self.range.condition());
-        let queries = self.sql.of_own_objects(&queries).await?;
+        let queries =
+            self.sql.of_own_objects(&queries).await?.replace("$IS_WITHHELD", &self.withheld.default_of_column());
         let mut rows = Vec::new();
         let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
         if let Some(refusal) = attempt(self.sql, &format!("{timeout};\n{queries}"), keep).await? {

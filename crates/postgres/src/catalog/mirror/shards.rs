@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::catalogs::{self, Catalogs, OidRange};
 use super::trouble::Gaps;
+use super::withheld::Withheld;
 use crate::Result;
 use crate::catalog::overrides::VIEWS;
 use crate::catalog::routines;
@@ -34,6 +35,8 @@ pub(super) struct Shards {
     pub by_range: BTreeMap<OidRange, Shard>,
     /// The last reading has ended early. Gaps are tried again only once all shards have been read.
     pub is_partly_read: bool,
+    /// What the shards have been read without.
+    pub withheld: Withheld,
     /// That of the last survey.
     outline: Outline,
 }
@@ -117,11 +120,20 @@ impl Shards {
         self.by_range.values_mut().filter_map(|shard| shard.content.as_mut())
     }
 
+    /// Forgets the pages that have been read without other defaults than these.
+    pub fn withhold(&mut self, withheld: Withheld) {
+        let tables = BTreeSet::from_iter(self.withheld.differences(&withheld));
+        for (range, shard) in &mut self.by_range {
+            shard.content.take_if(|_| tables.range(range.low..=range.high).next().is_some());
+        }
+        self.withheld = withheld;
+    }
+
     /// Forgets the pages that the connection's snapshot may show otherwise. If it fails, it changes nothing.
     pub async fn survey(&mut self, sql: &mut Connection) -> Result<()> {
         let catalogs = ask(sql, catalogs::LISTING).await?;
         if catalogs != self.catalogs {
-            *self = Shards { catalogs, ..Shards::default() };
+            *self = Shards { catalogs, withheld: std::mem::take(&mut self.withheld), ..Shards::default() };
         }
         // A function's definition has the constraints of its domains, which its digest lacks.
         let printed = format!(

@@ -307,6 +307,44 @@ async fn an_exclusion_outlasts_the_disk_and_the_slot_while_every_replica_is_away
 }
 
 #[tokio::test]
+async fn a_replica_that_comes_back_stops_a_decoder_that_has_forgotten_an_exclusion() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &[WAL, ["--exclude", "audit,pay"]].concat()).await;
+    trio.run("ALTER TABLE audit RENAME TO audit_old; CREATE TABLE audit (id int)").await;
+    trio.catch_up(&trio.replica).await;
+    trio.replica.terminate().await;
+    trio.decoder.wipe();
+    drop_slots(&trio.postgres).await;
+    let exclusion = trio.decoder.flags.split_off(trio.decoder.flags.len() - 2);
+    trio.decoder.restart().await;
+    trio.replica.start();
+    wait_for_log(&trio.decoder, "--lift 'exclude=audit,exclude=pay'").await;
+    trio.decoder.kill();
+    assert_has_no_secret(&trio.decoder);
+
+    trio.decoder.flags.extend(exclusion);
+    trio.decoder.restart().await;
+    assert_kept_off(&trio, &["audit_old", "pay"]).await;
+    assert_has_no_secret(&trio.replica);
+}
+
+#[tokio::test]
+async fn the_default_of_an_excluded_column_stays_off_the_nodes_and_a_namesakes_does_not() {
+    let schema = "CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1);
+        ALTER TABLE users ADD password text DEFAULT 'hunter-1';
+        CREATE TABLE doors (id int PRIMARY KEY, password text DEFAULT 'sesame') PARTITION BY LIST (id)";
+    let trio = Trio::start_with(schema, &["--exclude-columns=users.password"]).await;
+    trio.run("CREATE TABLE gates PARTITION OF doors DEFAULT; CREATE TABLE later (id int PRIMARY KEY, password text DEFAULT 'hunter-2')").await;
+    let defaults =
+        "SELECT string_agg(adrelid::regclass || pg_get_expr(adbin, adrelid), ' ' ORDER BY adrelid) FROM pg_attrdef";
+    wait_for_answer(&trio.replica, defaults, "doors'sesame'::text gates'sesame'::text").await;
+    assert_eq!(
+        trio.read("SELECT count(attmissingval::text) FROM pg_attribute WHERE attname = 'password'").await,
+        ["0"]
+    );
+    assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
 async fn a_decoder_of_the_built_in_primary_refuses_an_exclusion() {
     let primary = Node::primary(&[]).await;
     for flag in ["--exclude-columns", "--exclude", "--tables"] {
