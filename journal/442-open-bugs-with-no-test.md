@@ -31,7 +31,6 @@ Each was seen on real processes. The causes are by reading.
 - A halted table's last snapshot is in memory for about a second, and longer if many halt at once. A crash then loses it, if the store has been flushed meanwhile.
 - An index goes unseen if `indisvalid` is cleared in one statement and `indisready` in the next.
 - Before the first copy lists its tables, one that was made and renamed while no decoder ran is caught only by its key's name.
-  A decoder that finds lost commits sends one frame before it saves a new exclusion's tables, and a new entry of `--exclude-columns` is saved shortly before its columns.
 - The doubt about sequences after a restart of the source is only in the decoder's memory.
 - A host is no longer waited for after one failed connection, so a wait might pass too soon if that host is promoted within 250 ms.
 
