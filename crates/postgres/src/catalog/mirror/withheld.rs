@@ -25,7 +25,7 @@ impl Withheld {
     }
 
     /// The tables of which another reading withholds other columns.
-    pub fn differences(&self, other: &Withheld) -> impl Iterator<Item = Oid> {
+    pub fn differences<'a>(&'a self, other: &'a Withheld) -> impl Iterator<Item = Oid> {
         let (ours, theirs) = (&self.judged.0, &other.judged.0);
         ours.keys()
             .chain(theirs.keys())
