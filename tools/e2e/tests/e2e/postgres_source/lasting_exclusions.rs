@@ -159,7 +159,6 @@ async fn so_is_one_of_columns_even_if_the_source_has_lost_commits() {
     let backup = trio.back_up().await;
     trio.run("INSERT INTO orders VALUES (1)").await;
     trio.assert_returns("orders").await;
-    trio.decoder.kill();
     trio.restore(&backup).await;
     trio.decoder.flags.extend(["--exclude=audit", "--exclude-columns=users.password"].map(String::from));
     let saved = kill_once_it_has_an_exclusion(&mut trio.decoder).await;
