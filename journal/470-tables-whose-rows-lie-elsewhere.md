@@ -1,5 +1,7 @@
 # Tables whose rows lie elsewhere
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 Replication assumed that a table's rows are those in its heap file. After TimescaleDB had compressed a chunk, a replica showed 1,440 of
@@ -30,6 +32,13 @@ A source with neither extension runs no further query. Its fingerprint has one m
 Any empty table may become a hypertable. A time limit would only move the failure, so a new table is published from its first row. Until
 then replicas refuse it. Tables that exist at the first start are published at once, and `create_hypertable` fails for those.
 
+## On the real extensions
+
+Four outside cases ran once on PostgreSQL 18.6, with TimescaleDB 2.33.0-dev and Citus built from their sources: compression, distribution, an insert into
+a columnar table, and `create_hypertable`. Each held. pgcolumnar was not tried.
+
 ## What is given up
+
+`freshet verify` still reads each heap by pages. An extension that keeps rows elsewhere, has no access method of its own and is not one of these two, goes unseen.
 
 An access method that only wraps the heap was followed with `pgoutput`, and is now set aside. The catalog does not say what a method does.

@@ -1,5 +1,7 @@
 # A brake on a sender that crashes
 
+- **Topic:** Behind PostgreSQL
+
 A sender that died of a segmentation fault was started again at once, and the source crashed 50 to 57 times in 20 s.
 
 A dead sender and a cut link look alike, and the session's other connections may fail first. So the ending of a session is not asked.

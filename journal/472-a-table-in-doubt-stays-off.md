@@ -1,5 +1,7 @@
 # A table in doubt stays off
 
+- **Topic:** Security
+
 A table that had an excluded name only while nobody looked was kept off if it resembled an excluded one. Any other escaped, and a lookalike
 that only got an owner was kept off for nothing.
 

@@ -1,5 +1,7 @@
 # Rights of any size
 
+- **Topic:** Behind PostgreSQL
+
 The users of all schemas were one row. 7,500 schemas that 1,000 roles may use take 22 MB, a run holds 20, and the decoder panicked.
 
 | Option | Verdict |

@@ -266,6 +266,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [370](370-a-fresh-copy-over-a-long-link.md) A fresh copy over a long link
 - [371](371-what-ranges-left-open.md) What copies in ranges had left open
 - [385](385-beside-the-translator.md) Work beside the translator's thread
+- [470](470-tables-whose-rows-lie-elsewhere.md) Tables whose rows lie elsewhere
+- [471](471-a-brake-on-a-sender-that-crashes.md) A brake on a sender that crashes
+- [473](473-rights-of-any-size.md) Rights of any size
 
 ## Security
 
@@ -279,6 +282,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [333](333-rights-in-commit-order.md) 333: Rights travel in the stream
 - [334](334-row-security.md) 334: Row security
 - [335](335-the-sources-passwords.md) 335: The source's passwords
+- [472](472-a-table-in-doubt-stays-off.md) A table in doubt stays off
 
 ## Operation
 

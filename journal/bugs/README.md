@@ -20,6 +20,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After a change from `--read wal` to `pgoutput`, the decoder takes another subscriber's slot of its name](change-of-front-end-takes-a-subscribers-slot.md)
 - Fixed: [A replica that stops within a second of giving up a table's rows for a copy keeps none of them](clean-stop-just-after-a-halt-drops-the-last-copy.md)
 - Fixed: [Rows and columns of a table from single-user mode never arrived](column-added-to-a-single-user-table-never-arrives.md)
+- Fixed: [A column that was dropped after `CLUSTER` broke its table](column-dropped-after-cluster-breaks-its-table.md)
 - Fixed: [A column that was dropped during a copy left its table unreadable](column-dropped-during-a-copy-breaks-its-table.md)
 - Fixed: [With `pgoutput`, a commit that had a replication origin could hide a restore, for good](commit-with-an-origin-hides-a-restore.md)
 - Fixed: [A copy from a standby made that standby lose committed rows](copy-corrupts-the-standby-beside-a-savepoint.md)
@@ -44,7 +45,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind an emptied decoder, a lone voter on an old disk acknowledged writes though a replica was ahead](emptied-decoder-hides-an-old-disk.md)
 - Fixed: [After a switchover and back, commits never arrived, or our sender crashed the source](failback-loses-commits-made-meanwhile.md)
 - Fixed: [Updates that took turns by `FOR UPDATE` on a parent row were lost](for-update-misses-last-holder.md)
-- **Open:** [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
+- Fixed: [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
 - Fixed: [Held rows could push out the keys that guard a `COPY` against a delete](held-rows-push-out-the-keys-of-a-copy.md)
 - **Open:** [Rows are lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](index-switched-off-and-replaced-unseen-loses-rows.md)
 - Fixed: [Rows were lost if an index was switched off and on by hand while the decoder polled or was down](index-switched-off-between-readings-loses-rows.md)
@@ -73,7 +74,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An old voter that was added to a restored group mixed the two histories](old-voter-keeps-a-lost-commit.md)
 - Fixed: [An outdated store was removed although its successor lacked a table](outdated-store-goes-while-its-table-does-not-stream.md)
 - Fixed: [An outdated store was deleted with the last copy of lost commits](outdated-store-is-deleted-with-the-lost-commits.md)
-- **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive](pgoutput-misses-changes-by-pg-surgery.md)
+- **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive if it is installed and dropped between two readings](pgoutput-misses-changes-by-pg-surgery.md)
 - Fixed: [A portal took its snapshot at its first Execute, and so showed its transaction's later writes](portal-takes-its-snapshot-late.md)
 - Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](prepared-savepoint-older-than-the-slot-is-lost.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](promotion-during-a-copy-loses-a-prepared-job.md)
@@ -141,6 +142,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`FETCH`, `EXECUTE` and `SHOW ALL` ignored their portal's row limit](commands-ignore-a-row-limit.md)
 - **Open:** [New indexes, constraints and comments reach the catalog seconds late](comments-and-indexes-reach-the-catalog-late.md)
 - Fixed: [`COMMIT AND CHAIN` gave an error for a commit that had taken effect](commit-and-chain-denies-a-commit.md)
+- Fixed: [The rows of a chunk vanished when TimescaleDB compressed it](compressed-chunks-vanish.md)
 - Fixed: [A concatenated key was lost in a longer label](concatenated-key-is-lost-in-a-longer-label.md)
 - Fixed: [A condition on a join's key can fail for a value of the other table](condition-on-a-join-key-fails-for-the-other-table.md)
 - Fixed: [A cast failed for rows that a `MATERIALIZED` query, `OFFSET 0` or `EXCEPT` had left out](condition-passes-a-fence.md)
@@ -158,6 +160,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`DROP TABLE … CASCADE` dropped a view that never read the table, and `ALTER TABLE` accepted a view](ddl-mistakes-a-view.md)
 - Fixed: [The decoder followed a stale copy of its primary](decoder-prefers-a-stale-clone-to-its-primary.md)
 - Fixed: [An unused `WINDOW` on a denied column, and names in a closed schema, are answered](denied-name-passes-where-it-is-not-read.md)
+- Fixed: [A table that Citus had distributed had other rows](distributed-table-has-other-rows.md)
 - **Open:** [After a restore of the source, replicas showed lost commits until a decoder connected](documented-lost-commits-after-restore.md)
 - Fixed: [An object that came and went between two readings of the catalog was never seen](documented-short-lived-objects.md)
 - Fixed: [`verify` said "agrees" having compared nothing](documented-verify-passes-unread-tables.md)
@@ -244,7 +247,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [In EUC_JP, a name with the rarer of two codes for a character was taken for the other](name-with-two-codes-is-taken-for-its-twin.md)
 - Fixed: [A table that existed got `42P01`, just after its namesake was dropped](namesake-called-missing.md)
 - Fixed: [A function outside the search path closed its built-in namesake](namesake-off-the-path-closes-a-built-in.md)
-- **Open:** [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
+- Fixed: [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A new sequence "did not exist" for a moment](new-sequence-does-not-exist.md)
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](oid-outgrows-32-bits.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](old-decoder-leaves-lost-commits-shown.md)
@@ -373,6 +376,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A subquery with `UNION` or `*` lost its column's name, so `ORDER BY` took another column](subquery-loses-its-columns-name.md)
 - Fixed: [A write's subquery took an inner table for the written row's column of the same name](subquery-takes-a-table-for-the-rows-column.md)
 - Fixed: [After its machine was suspended, an old leader or a replica answered stale reads](suspended-machine-answers-stale.md)
+- Fixed: [With `pgoutput`, a table of another access method went stale, or refused inserts on the source](table-of-another-method-goes-stale.md)
 - Fixed: [`avg` and `date_trunc` of a time were `42883`](time-is-not-taken-for-an-interval.md)
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](timeline-hides-a-restore.md)
 - Fixed: [`to_json` ignored an enum's own cast](to-json-ignores-an-enums-own-cast.md)
@@ -435,10 +439,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## Security
 
 - Fixed: [A mistake in the `--config` file prints the source's password](bad-config-prints-the-password.md)
+- Fixed: [A bare entry of `--exclude-columns` that matched nothing was silent](bare-excluded-column-that-matches-nothing-is-silent.md)
 - Fixed: [Behind the built-in primary, exclusions were accepted and ignored](built-in-primary-ignores-exclusions.md)
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
-- **Open:** [Excluded values reach the disks through triggers' copies, renamed columns and defaults](copies-of-excluded-values-reach-the-disks.md)
+- **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
 - Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](crash-in-the-cap-wipes-the-trace-of-a-protection.md)
 - Fixed: [`CURRENT_ROLE` was taken for a column](current-role-is-taken-for-a-column.md)
 - Fixed: [A cursor kept the current_schema of its declaration](cursor-keeps-the-schema-of-its-declaration.md)
@@ -525,8 +530,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A standby decoder was counted among the replicas that had called](standby-decoder-counts-as-a-replica.md)
 - Fixed: [A standby decoder with other flags sent excluded columns and tables](standby-decoder-sends-excluded-columns.md)
 - Fixed: [A table that took an excluded name and gave it up again, while no decoder ran, was replicated](table-renamed-unseen-escapes-its-exclusion.md)
-- **Open:** [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](table-that-leaves-no-trace-escapes-its-exclusion.md)
-- **Open:** [A table that is only left out of `--tables` does not make its row type private](unlisted-tables-row-type-is-not-private.md)
+- Fixed: [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](table-that-leaves-no-trace-escapes-its-exclusion.md)
+- Fixed: [A table that is only left out of `--tables` does not make its row type private](unlisted-tables-row-type-is-not-private.md)
 - Fixed: [A node that could not read users.toml kept the sessions of removed users](unreadable-users-file-keeps-removed-users.md)
 - Fixed: [After a restore, a table that had been rotated unseen was replicated](unseen-rename-leaks-after-lost-commits.md)
 - Fixed: [A decoder that was upgraded from 0.1.0 forgot, with its disk, to keep rows under row security off the nodes](upgraded-decoder-forgets-row-security-with-its-disk.md)
@@ -548,7 +553,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
 - **Open:** [A copy makes `DROP ROLE` fail for a table's former owner](copy-leaves-a-procedure-that-fails-drop-role.md)
 - Fixed: [A crash of the source amid a copy made `DROP ROLE` fail for good](crash-amid-a-copy-leaves-a-procedure.md)
+- Fixed: [With `pgoutput`, `create_hypertable` failed for a new table](create-hypertable-fails-on-the-source.md)
 - Fixed: [The end of a copy could make a `CREATE INDEX` on the source fail](create-index-fails-as-a-copy-ends.md)
+- Fixed: [The decoder made its source crash again and again](decoder-crashes-the-source-again-and-again.md)
 - Fixed: [A decoder left a slot with no cap on another cluster's standby](decoder-leaves-an-uncapped-slot-on-a-strangers-standby.md)
 - **Open:** [`SET UNLOGGED` and `SET EXPRESSION` fail on a followed table, unless a superuser has installed our triggers](documented-set-unlogged-fails.md)
 - Fixed: [A common event trigger blocked the publication, and updates on the source failed for ever](event-trigger-blocks-the-publication.md)
@@ -704,6 +711,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A job that fills a follower's disk stops it for good, even once it is rolled back](rolled-back-job-leaves-replica-full-for-good.md)
 - Fixed: [Jobs that have been rolled back fill the decoder's disk again and again](rolled-back-jobs-fill-the-disk-again.md)
 - Fixed: [Long values that have been rolled back to a savepoint are spilled again and again](rolled-back-savepoints-fill-the-disk-again.md)
+- Fixed: [Schemas that many roles may use killed the decoder](schemas-that-many-roles-may-use-kill-the-decoder.md)
 - Fixed: [A second cluster with the same slot name takes the first one's slot at its next restart](second-cluster-takes-the-slot.md)
 - Fixed: [One report halts a replica that may open only 1,024 files](segments-use-up-open-files.md)
 - Fixed: [A session panicked as its leader stepped down](session-panics-as-its-leader-steps-down.md)

@@ -3,7 +3,6 @@
 **Fixed.**
 
 - **Kind:** Wrong answers
-- **Workaround:** Give the decoder `--lift exclude=NAME`.
 - **Found by:** an independent model-run test of the fixes, which also found `unseen-partition-leaks-through-an-archive`.
 - **How it showed:** Replicas lack it until `--lift exclude=NAME`. So it is with an unlogged one of any age that is set logged later. A new key used to do the same, while a partition that had gone from an excluded parent to another was replicated.
 - **Cause:** [The trace of a rename](table-renamed-unseen-escapes-its-exclusion.md) is a write of the row type, which a new owner makes too. The other two are mended: a detachment must have written every column, and a partition counts if it is named for the excluded table and not for its parent.

@@ -1,4 +1,4 @@
-# With `pgoutput`, changes by `pg_surgery` never arrive
+# With `pgoutput`, changes by `pg_surgery` never arrive if it is installed and dropped between two readings
 
 **Open.**
 

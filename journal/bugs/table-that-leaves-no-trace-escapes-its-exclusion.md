@@ -3,7 +3,6 @@
 **Fixed.**
 
 - **Kind:** Security
-- **Workaround:** Exclude the name that the table will get as well.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** It is made and renamed while the decoder is down, with other columns than any excluded table, and no key that has the whole name of one. Or it is made and renamed between two readings of a polled catalog.
 - **Cause:** The catalog has no history, so a decoder [goes by traces](table-renamed-unseen-escapes-its-exclusion.md), and only as a session begins.

@@ -3,7 +3,6 @@
 **Fixed.**
 
 - **Kind:** Security
-- **Workaround:** Name the table in `--exclude`.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** A listed table's column of that type is replicated.
 - **Cause:** The operator has named the table that holds the rows, so it is taken as meant. The manual says so.
