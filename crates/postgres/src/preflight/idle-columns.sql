@@ -5,7 +5,7 @@ WITH columns AS MATERIALIZED (
         AND relnamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('pg_catalog', 'information_schema'))
 )
 SELECT to_json(ARRAY(
-    SELECT concat('--exclude-columns ', spelled, ' matches no column; correct it', ', perhaps to ' || (
+    SELECT concat('--exclude-columns ', spelled, ' matches no column so far', '; perhaps you mean ' || (
         SELECT min(quote_literal(quote_ident(attname))) FROM columns WHERE lower(attname) = lower(wanted::name)
     ))
     FROM (VALUES $NAMES) AS wanted (spelled, wanted)

@@ -17,6 +17,7 @@ use freshet_translate::schema::{Obstacle, TableSchema};
 use freshet_types::{RefusedColumn, TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
+use tracing::warn;
 
 use crate::connection::{Connection, array, hosts, in_time, wal};
 use crate::copy::as_owner;
@@ -172,37 +173,39 @@ pub(crate) async fn check_new_publication(source: &Source, earlier: &Catalog) ->
     verdict(publication_problems(&mut sql, source).await?)
 }
 
-/// Fails if an entry of `--exclude` names no table, or a bare one of `--exclude-columns` no column, unless it is among
-/// the `earlier` ones.
+/// Fails if an entry of `--exclude` names no table, unless it is among the `earlier` ones.
 pub(crate) async fn check_exclusions(source: &Source, earlier: &Choices) -> Result<()> {
-    if queries_of_new_exclusions(source, earlier).is_empty() {
+    let Choices { excluded, excluded_columns, .. } = source.choices();
+    let has_new_bare_name = excluded_columns.difference(&earlier.excluded_columns).any(|it| it.table.is_empty());
+    if excluded.is_subset(&earlier.excluded) && !has_new_bare_name {
         return Ok(());
     }
     let mut sql = Connection::for_sql(&hosts::choose_host(source).await?.server).await?;
     verdict(idle_exclusions(&mut sql, source, earlier).await?)
 }
 
+/// A new bare entry of `--exclude-columns` that names no column only gets a warning: it may be meant for one that a
+/// migration will add. The judge sets tables aside if an entry has the wrong case, or the wrong table.
 async fn idle_exclusions(sql: &mut Connection, source: &Source, earlier: &Choices) -> Result<Vec<String>> {
-    let mut complaints = Vec::new();
-    for query in queries_of_new_exclusions(source, earlier) {
-        complaints.extend(sql.ask_names::<Vec<String>>(&query).await?);
+    let Choices { excluded, excluded_columns, .. } = source.choices();
+    let column_row = |it: &ColumnName| [&it.to_string(), &*it.column].map(escape_literal).join(", ");
+    let columns = excluded_columns.difference(&earlier.excluded_columns).filter(|it| it.table.is_empty());
+    let columns = Vec::from_iter(columns.map(column_row));
+    for complaint in complaints(sql, include_str!("idle-columns.sql"), columns).await? {
+        warn!("{complaint}");
     }
-    Ok(complaints)
+    let table_row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
+    let tables = excluded.difference(&earlier.excluded).filter_map(|name| TableName::parse(name));
+    let tables = Vec::from_iter(tables.map(table_row));
+    complaints(sql, include_str!("idle-exclusions.sql"), tables).await
 }
 
-/// An entry of `--exclude-columns` that names its table needs none: if it is wrong, the judge sets tables aside.
-fn queries_of_new_exclusions(source: &Source, earlier: &Choices) -> Vec<String> {
-    let Choices { excluded, excluded_columns, .. } = source.choices();
-    let table_row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
-    let column_row = |it: &ColumnName| [&it.to_string(), &*it.column].map(escape_literal).join(", ");
-    let tables = excluded.difference(&earlier.excluded).filter_map(|name| TableName::parse(name)).map(table_row);
-    let columns = excluded_columns.difference(&earlier.excluded_columns).filter(|it| it.table.is_empty());
-    let query = |text, rows: Vec<String>| {
-        let names = format!("({})", rows.join("), ("));
-        (!rows.is_empty()).then(|| catalog::without_comments(text).replace("$NAMES", &names))
-    };
-    let of_tables = query(include_str!("idle-exclusions.sql"), tables.collect());
-    of_tables.into_iter().chain(query(include_str!("idle-columns.sql"), columns.map(column_row).collect())).collect()
+/// What `query` answers for these rows of `$NAMES`.
+async fn complaints(sql: &mut Connection, query: &str, rows: Vec<String>) -> Result<Vec<String>> {
+    if rows.is_empty() {
+        return Ok(Vec::new());
+    }
+    sql.ask_names(&catalog::without_comments(query).replace("$NAMES", &format!("({})", rows.join("), (")))).await
 }
 
 fn verdict(problems: Vec<String>) -> Result<()> {

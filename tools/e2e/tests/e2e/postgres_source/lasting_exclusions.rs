@@ -191,20 +191,12 @@ async fn a_new_exclusion_must_match_a_table() {
 }
 
 #[tokio::test]
-async fn a_bare_column_must_match_one_and_keeps_off_any_in_another_case() {
+async fn a_bare_column_that_matches_none_is_named_and_keeps_off_any_in_another_case() {
     let users =
         r#"CREATE TABLE users (id int PRIMARY KEY, "passwordHash" text); INSERT INTO users VALUES (1, 'hunter');"#;
-    let postgres = source_with(&format!("{ORDERS} {users}")).await;
-    let check = ["source", "check", "--source", &postgres.url(), "--exclude-columns", "passwordHash"];
-    let complaints = ["--exclude-columns passwordhash matches no column", r#"perhaps to '"passwordHash"'"#];
-    assert_mentions(&error_of(freshet().args(check)), &complaints);
-    let mut decoder = decoder_at(&postgres.address, &check[4..]);
-    decoder.start();
-    wait_for_log(&decoder, complaints[0]).await;
-
-    sql(&postgres.connect().await, "ALTER TABLE orders ADD passwordhash text").await;
-    decoder.restart().await;
-    let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    let mut trio = Trio::start_with(&format!("{ORDERS} {users}"), &["--exclude-columns=passwordHash"]).await;
+    let complaints = ["--exclude-columns passwordhash matches no column", r#"perhaps you mean '"passwordHash"'"#];
+    assert_mentions(&trio.decoder.log(), &complaints);
     assert_mentions(&trio.wait_until_set_aside("users").await, &[r#"column "passwordHash" in another case"#]);
     trio.decoder.flags.push(r#"--exclude-columns="passwordHash""#.into());
     trio.decoder.restart().await;
