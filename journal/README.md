@@ -269,6 +269,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [470](470-tables-whose-rows-lie-elsewhere.md) Tables whose rows lie elsewhere
 - [471](471-a-brake-on-a-sender-that-crashes.md) A brake on a sender that crashes
 - [473](473-rights-of-any-size.md) Rights of any size
+- [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 
 ## Security
 
@@ -340,6 +341,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [430](430-the-last-outside-check.md) The last outside check before 0.2.0
 - [443](443-a-restart-after-every-frame.md) A restart after every frame
 - [446](446-a-stricter-oracle.md) A stricter oracle
+- [500](500-one-queue-for-all-tests.md) One queue for all tests
 - [505](505-failures-by-chance.md) Why tests failed by chance
 
 ## Accounts
