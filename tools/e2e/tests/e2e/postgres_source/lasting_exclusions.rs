@@ -5,12 +5,12 @@ use freshet_log::control;
 use freshet_net::status::Role;
 use freshet_translate::protections::Protections;
 
-use super::promises::{WAL, drop_slots, wait_for_answer, wait_for_log};
+use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_answer, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::takeover::{put_back, snapshot_disk};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::formats::upgrade::inherit_row_security;
-use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for, within};
+use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for};
 
 const AUDIT: &str = "
     CREATE SCHEMA attic;
@@ -92,19 +92,31 @@ async fn so_does_one_that_is_unlike_any_which_has_had_that_name() {
     trio.run("DROP TABLE audit; CREATE TABLE audit (line text CONSTRAINT by_line PRIMARY KEY)").await;
     trio.run("ALTER TABLE audit RENAME TO trail").await;
     trio.decoder.restart().await;
-    let kept_off = assert_kept_off(&trio, &["trail"]);
-    expect_failure("table-that-leaves-no-trace-escapes-its-exclusion", Shows::Saying("trail is replicated"), kept_off)
-        .await;
+    assert_kept_off(&trio, &["trail"]).await;
 }
 
-/// Starts a decoder, and kills it as soon as it has saved an entry of `--exclude`. Returns what it has saved by then.
+#[tokio::test]
+async fn so_does_one_that_has_had_it_only_between_two_readings() {
+    let trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &[PGOUTPUT, ["--exclude", "audit,pay"]].concat()).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.pause();
+    trio.run("DROP TABLE audit; CREATE TABLE audit (line text CONSTRAINT by_line PRIMARY KEY)").await;
+    trio.run("INSERT INTO audit VALUES ('hunter'); ALTER TABLE audit RENAME TO trail").await;
+    trio.run("CREATE TABLE pairs (a int, b int)").await;
+    trio.run("ALTER TABLE pairs ADD PRIMARY KEY (a, b)").await;
+    trio.decoder.resume();
+    trio.assert_returns("pairs").await;
+    assert_kept_off(&trio, &["trail"]).await;
+}
+
+/// Starts a decoder, and kills it as soon as it has saved an exclusion. Returns what it has saved by then.
 async fn kill_once_it_has_an_exclusion(decoder: &mut Node) -> Protections {
     let (env, path) = (Env::system(), decoder.data.join("protections"));
     decoder.start();
     let saved = wait_for("the flag to be saved", async || {
+        let has_one = |it: &Protections| !it.choices.excluded.is_empty() || !it.choices.excluded_columns.is_empty();
         // The next version may follow within a few milliseconds.
-        (0..2000)
-            .find_map(|_| control::read(&env, &path).ok()?.filter(|it: &Protections| !it.choices.excluded.is_empty()))
+        (0..2000).find_map(|_| control::read(&env, &path).ok()?.filter(has_one))
     })
     .await;
     decoder.kill();
@@ -142,6 +154,20 @@ async fn a_later_exclusion_is_saved_together_with_its_tables() {
 }
 
 #[tokio::test]
+async fn so_is_one_of_columns_even_if_the_source_has_lost_commits() {
+    let mut trio = Trio::start(&format!("{ORDERS} {USERS} {AUDIT}")).await;
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_returns("orders").await;
+    trio.restore(&backup).await;
+    trio.decoder.flags.extend(["--exclude=audit", "--exclude-columns=users.password"].map(String::from));
+    let saved = kill_once_it_has_an_exclusion(&mut trio.decoder).await;
+    let oids = trio.run("SELECT unnest('{users, audit}'::regclass[])::oid").await;
+    let [users, audit] = [0, 1].map(|at| oids[at].parse().unwrap());
+    assert_eq!((Vec::from_iter(saved.kept_off.columns_of(users)), saved.kept_off.has_table(audit)), (vec![2], true));
+}
+
+#[tokio::test]
 async fn a_new_exclusion_must_match_a_table() {
     let schema =
         r#"CREATE SCHEMA app; CREATE TABLE app.pay (id int PRIMARY KEY); CREATE TABLE "Audit" (id int PRIMARY KEY)"#;
@@ -162,6 +188,20 @@ async fn a_new_exclusion_must_match_a_table() {
     trio.catch_up(&trio.replica).await;
     trio.run("DROP TABLE app.pay").await;
     trio.decoder.restart().await;
+}
+
+#[tokio::test]
+async fn a_bare_column_that_matches_none_is_named_and_keeps_off_any_in_another_case() {
+    let users =
+        r#"CREATE TABLE users (id int PRIMARY KEY, "passwordHash" text); INSERT INTO users VALUES (1, 'hunter');"#;
+    let mut trio = Trio::start_with(&format!("{ORDERS} {users}"), &["--exclude-columns=passwordHash"]).await;
+    let complaints = ["--exclude-columns passwordhash matches no column", r#"perhaps you mean '"passwordHash"'"#];
+    assert_mentions(&trio.decoder.log(), &complaints);
+    assert_mentions(&trio.wait_until_set_aside("users").await, &[r#"column "passwordHash" in another case"#]);
+    trio.decoder.flags.push(r#"--exclude-columns="passwordHash""#.into());
+    trio.decoder.restart().await;
+    wait_for_answer(&trio.replica, "TABLE users", "1").await;
+    assert_has_no_secret(&trio.decoder);
 }
 
 /// An open job holds the slot back, so that does not show the disk's age.
@@ -255,6 +295,44 @@ async fn an_exclusion_outlasts_the_disk_and_the_slot_while_every_replica_is_away
     let shows = Shows::Saying("has gone on without a replica");
     expect_failure("decoder-that-loses-every-trace-forgets-its-exclusions", shows, assert_waits_for_a_replica(&trio))
         .await;
+}
+
+#[tokio::test]
+async fn a_replica_that_comes_back_stops_a_decoder_that_has_forgotten_an_exclusion() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &[WAL, ["--exclude", "audit,pay"]].concat()).await;
+    trio.run("ALTER TABLE audit RENAME TO audit_old; CREATE TABLE audit (id int)").await;
+    trio.catch_up(&trio.replica).await;
+    trio.replica.terminate().await;
+    trio.decoder.wipe();
+    drop_slots(&trio.postgres).await;
+    let exclusion = trio.decoder.flags.split_off(trio.decoder.flags.len() - 2);
+    trio.decoder.restart().await;
+    trio.replica.start();
+    wait_for_log(&trio.decoder, "--lift 'exclude=audit,exclude=pay'").await;
+    trio.decoder.kill();
+    assert_has_no_secret(&trio.decoder);
+
+    trio.decoder.flags.extend(exclusion);
+    trio.decoder.restart().await;
+    assert_kept_off(&trio, &["audit_old", "pay"]).await;
+    assert_has_no_secret(&trio.replica);
+}
+
+#[tokio::test]
+async fn the_default_of_an_excluded_column_stays_off_the_nodes_and_a_namesakes_does_not() {
+    let schema = "CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1);
+        ALTER TABLE users ADD password text DEFAULT 'hunter-1';
+        CREATE TABLE doors (id int PRIMARY KEY, password text DEFAULT 'sesame') PARTITION BY LIST (id)";
+    let trio = Trio::start_with(schema, &["--exclude-columns=users.password"]).await;
+    trio.run("CREATE TABLE gates PARTITION OF doors DEFAULT; CREATE TABLE later (id int PRIMARY KEY, password text DEFAULT 'hunter-2')").await;
+    let defaults =
+        "SELECT string_agg(adrelid::regclass || pg_get_expr(adbin, adrelid), ' ' ORDER BY adrelid) FROM pg_attrdef";
+    wait_for_answer(&trio.replica, defaults, "doors'sesame'::text gates'sesame'::text").await;
+    assert_eq!(
+        trio.read("SELECT count(attmissingval::text) FROM pg_attribute WHERE attname = 'password'").await,
+        ["0"]
+    );
+    assert_has_no_secret(&trio.decoder);
 }
 
 #[tokio::test]
@@ -353,9 +431,8 @@ async fn the_rows_of_a_table_that_is_not_in_the_list_stay_out_of_a_listed_one() 
     let log = "CREATE TABLE log (id int PRIMARY KEY, was users)";
     let trio = Trio::start_with(&format!("{USERS} {log}"), &["--tables=log"]).await;
     trio.run("INSERT INTO log VALUES (1, '(1,hunter)')").await;
-    trio.catch_up(&trio.replica).await;
-    let promise = async { assert_has_no_secret(&trio.decoder) };
-    expect_failure("unlisted-tables-row-type-is-not-private", Shows::Saying("hunter"), promise).await;
+    assert_mentions(&trio.wait_until_set_aside("log").await, &["users, which is not in --tables", "--lift"]);
+    assert_has_no_secret(&trio.decoder);
 }
 
 #[tokio::test]
@@ -420,17 +497,21 @@ async fn a_table_that_is_rotated_unseen_stays_excluded_with_a_new_owner_or_once_
 }
 
 #[tokio::test]
-async fn a_new_owner_is_no_trace_of_an_excluded_name() {
+async fn a_new_owner_puts_a_table_in_doubt_only_if_the_excluded_name_has_been_free() {
     let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} CREATE ROLE app"), &["--exclude", "audit,pay"]).await;
+    trio.catch_up(&trio.replica).await;
     trio.decoder.kill();
     trio.run("CREATE TABLE tags (LIKE audit INCLUDING ALL); CREATE TABLE attic.audit (LIKE audit INCLUDING ALL)").await;
     trio.run("ALTER TABLE tags OWNER TO app; ALTER TABLE attic.audit OWNER TO app").await;
     trio.decoder.restart().await;
-    let both = "SELECT count(*) FROM tags, attic.audit";
-    let promise = within(5, "the new tables", wait_for_answer(&trio.replica, both, "0"));
-    expect_failure("never-renamed-table-is-taken-for-an-excluded-one", Shows::Saying("the new tables"), promise).await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM tags, attic.audit", "0").await;
 
-    trio.decoder.flags.extend(["--lift", "exclude=tags", "--lift", "exclude=attic.audit"].map(String::from));
+    trio.decoder.kill();
+    trio.run("ALTER TABLE audit RENAME TO away; CREATE TABLE labels (name text PRIMARY KEY)").await;
+    trio.run("ALTER TABLE labels OWNER TO app; ALTER TABLE away RENAME TO audit").await;
     trio.decoder.restart().await;
-    wait_for_answer(&trio.replica, both, "0").await;
+    assert_kept_off(&trio, &["labels"]).await;
+    trio.decoder.flags.push("--lift=exclude=labels".into());
+    trio.decoder.restart().await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM labels", "0").await;
 }
