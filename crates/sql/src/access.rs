@@ -268,6 +268,11 @@ pub(crate) fn narrower_path(context: &Context, view: &dyn View) -> SqlResult<Opt
 /// Fails unless the current role may call the function, and use its schema if the call `is_named` by the client. A login that
 /// is no role is held to no grant.
 pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context, view: &dyn View) -> SqlResult<()> {
+    if routine.is_event_trigger() {
+        // A trigger needs no grant.
+        let is_fired = context.user.is_logging_in && context.frame.depth == 0;
+        return if is_fired { Ok(()) } else { Err(SqlError::unsupported("calling the function of a trigger")) };
+    }
     let Some(role) = context.user.current_role() else { return Ok(()) };
     note_use_in_function(context);
     let in_force = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?;
@@ -323,7 +328,8 @@ fn may_read_tables(routine: &Routine, context: &Context) -> bool {
     routine.volatility != 'i' && lexemes(&routine.body).any(may_lead_to_table)
 }
 
-/// The built-in functions that the current role has lost, by the rights in force at `view`.
+/// The built-in functions that the current role has lost, by the rights in force at `view`. Fails unless a binder can
+/// tell each use of them.
 pub(crate) fn revoked_built_ins(context: &Context, view: &dyn View) -> SqlResult<Revoked> {
     let Some(role) = context.user.current_role().filter(|_| !only_describes(context)) else {
         return Ok(Revoked::default());
@@ -332,7 +338,8 @@ pub(crate) fn revoked_built_ins(context: &Context, view: &dyn View) -> SqlResult
     let (known, newest) = (&*context.locale.overrides, in_force.newest());
     let later = if known.are_those_of(newest)? { None } else { Some(SourceOverrides::read(newest)?) };
     let (closed, rights) = (later.as_ref().unwrap_or(known).closed_functions(), &in_force.rights);
-    Ok(closed.iter().filter(|it| !rights.roles.is_among(role, &it.executors)).cloned().collect())
+    let revoked: Revoked = closed.iter().filter(|it| !rights.roles.is_among(role, &it.executors)).cloned().collect();
+    revoked.check_all_are_named().map(|()| revoked)
 }
 
 /// The grants on PostgreSQL's own relations. The stream does not follow those, so a wait for a mirror that covers its

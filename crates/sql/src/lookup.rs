@@ -6,10 +6,12 @@ use std::sync::Arc;
 use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
+use sqlparser::ast::ObjectName;
 
-use crate::access::{Permit, Readable, Request, catalog_view_oid};
+use crate::access::{Permit, Readable, Request, catalog_view_oid, narrower_path};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::policies;
+use crate::rights::latest_view;
 use crate::statement::Context;
 use crate::system::names::{RELATIONS, kind_of_relation};
 use crate::system::{self, Age, SystemRelation, current_mirror, views};
@@ -134,6 +136,30 @@ impl Reference<'_> {
     }
 }
 
+/// Fails if the session's role may not read the whole of each table, as `LockTableAclCheck` in PostgreSQL does. The
+/// transaction takes no snapshot for this. A relation that replicas lack passes, since `pg_dump` locks those too.
+pub fn check_may_lock(tables: &[ObjectName], context: &Context) -> SqlResult<()> {
+    if context.user.role.is_none() {
+        return Ok(());
+    }
+    let (view, mut context) = (latest_view(&*context.database)?, context.clone());
+    context.user.tables = None;
+    if let Some(path) = narrower_path(&context, &*view)? {
+        context.search_path = path.into();
+    }
+    for table in tables {
+        match Reference::within(table, context.database_name())?.find(&context, &*view) {
+            Ok(Some(Allowed { readable: Readable::Columns { denial, .. }, .. })) => {
+                return Err(SqlError::clone(&denial));
+            }
+            // Row security has the same code, and no say in a lock.
+            Err(error) if error.message.starts_with("permission denied") => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 /// Between two readings of the catalog, no name is known to be missing, or to be there.
 fn tables_are_changing(name: &dyn Display) -> SqlError {
     let message = format!("the source's tables are changing, and it may have one named \"{name}\"");
@@ -164,9 +190,7 @@ fn find_exactly(
         }
         Found::View(_, query) => request.check(|| Ok(query.source_oid), context, view)?,
         // It is a function on the source, whose rows the mirror has.
-        Found::System(_) if name.table == "pg_get_keywords" => {
-            context.locale.revoked.check_call(&name.table, 0).map(|()| Permit::default())?
-        }
+        Found::System(_) if name.table == "pg_get_keywords" => Permit::default(),
         Found::System(table) if table.oid().is_some() => request.check(|| Ok(table.oid()), context, view)?,
         // It stands in for a view of the source's, whose columns have other numbers.
         Found::System(_) if name.table.starts_with("pg_") => {

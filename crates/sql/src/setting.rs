@@ -61,3 +61,20 @@ pub fn duration_text(duration: Duration) -> String {
     let unit = UNIT_MILLIS.iter().find(|(_, unit)| millis > 0 && millis.is_multiple_of(*unit));
     unit.map_or("0".to_owned(), |(name, unit)| format!("{}{name}", millis / unit))
 }
+
+/// A size as `SHOW` prints it: `65536` is `64MB` of `work_mem`. `None` unless the setting is a size and the value a whole one.
+pub fn size_text(name: &str, value: &str) -> Option<String> {
+    const UNIT_KB: [(&str, u64); 4] = [("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
+    let own_unit = match name {
+        "maintenance_work_mem" | "work_mem" => 1,
+        "effective_cache_size" | "temp_buffers" => 8,
+        _ => return None,
+    };
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let unit = if unit.is_empty() { own_unit } else { UNIT_KB.iter().find(|(name, _)| *name == unit.trim())?.1 };
+    // PostgreSQL reads a number that begins with a zero as octal.
+    let number: u64 = Some(number.trim()).filter(|it| !it.starts_with('0'))?.parse().ok()?;
+    let kilobytes = number.checked_mul(unit).filter(|it| it.is_multiple_of(own_unit))?;
+    let (name, unit) = UNIT_KB.iter().find(|(_, unit)| kilobytes.is_multiple_of(*unit))?;
+    Some(format!("{}{name}", kilobytes / unit))
+}

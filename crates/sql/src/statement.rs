@@ -73,6 +73,8 @@ pub struct User {
     pub fetcher: Option<Arc<Fetcher>>,
     /// Whether the statement is bound only to learn its signature, for which PostgreSQL asks no grant but on schemas.
     pub only_describes: bool,
+    /// Whether the statement is the call of a [login trigger](crate::plan::run_login_trigger).
+    pub is_logging_in: bool,
 }
 
 /// The role that fetches a cursor's rows, and what the query has asked about it. The grants and policies of the query's

@@ -14,13 +14,16 @@ use crate::settings::DatabaseSettings;
 use crate::{Change, Format, Malformed, Op, SqlResult};
 
 pub const LARGE_OBJECTS: (&str, &str) = ("pg_catalog", "pg_largeobject_metadata");
+/// See [`Overrides::types`]. No real schema has this name, and it sorts first.
+pub const CASTS_SCHEMA: &str = "";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overrides {
     /// The schema and name of each relation that could hide a replicated table along a search path, and of
     /// [`LARGE_OBJECTS`] while that may have a row.
     pub relations: BTreeSet<(String, String)>,
-    /// The same, of each type that could hide that of a column or a built-in one, and of each that it could hide.
+    /// The same, of each type that could hide an enum, a domain or a built-in one, and of each that it could hide.
+    /// Under [`CASTS_SCHEMA`], the name of each type of the source's own that a call could mean a cast to.
     pub types: BTreeSet<(String, String)>,
     pub overloads: BTreeSet<Overload>,
     pub casts: BTreeSet<Cast>,
@@ -96,15 +99,10 @@ pub struct Overload {
 pub struct ClosedFunction {
     pub name: String,
     pub invocation: Invocation,
-    /// The oids of the types of its arguments. A cast has those from which and to which it converts.
+    /// The oids of the types of its arguments.
     pub types: Vec<u32>,
     /// The roles that may still call it.
     pub executors: Vec<u32>,
-}
-
-impl ClosedFunction {
-    /// Stands for an operand of a polymorphic type, or of one that replicas take for another.
-    pub const ANY_TYPE: u32 = 0;
 }
 
 /// How a statement comes to call a function.

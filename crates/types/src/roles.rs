@@ -49,6 +49,9 @@ pub struct SourceRole {
     pub settings: BTreeMap<String, String>,
     #[serde(default)]
     pub password: Option<Password>,
+    /// The functions of the `ON login` event triggers that fire for it, in order, as SQL names them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub login_triggers: Vec<String>,
 }
 
 /// A role's password.

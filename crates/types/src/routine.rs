@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::TypeName;
 
+/// The oid of the type `event_trigger`.
+pub const EVENT_TRIGGER: u32 = 3838;
+
 /// What the stream says of one function, beside its name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RoutineEntry {
@@ -142,6 +145,11 @@ pub struct RoutineField {
 }
 
 impl Routine {
+    /// Whether only an event trigger can call the function.
+    pub fn is_event_trigger(&self) -> bool {
+        self.returns == EVENT_TRIGGER
+    }
+
     /// Whether the body is `RETURN …` or `BEGIN ATOMIC …`, which the source bound when it was made.
     pub fn has_standard_body(&self) -> bool {
         self.language == "sql" && ["RETURN", "BEGIN ATOMIC"].iter().any(|start| self.body.starts_with(start))

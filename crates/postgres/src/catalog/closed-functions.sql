@@ -12,12 +12,8 @@ SELECT coalesce(json_agg(ways), '[]') FROM (
     )), types, grantees
     FROM closed
     UNION ALL
-    -- Replicas take a name or a "char" for text.
-    SELECT proname, json_build_object('Operator', oprname), ARRAY(
-        SELECT CASE WHEN typtype = 'p' OR pg_type.oid IN (18, 19) THEN 0 ELSE pg_type.oid::int8 END
-        FROM unnest(ARRAY[oprleft, oprright]) WITH ORDINALITY AS operand (oid, place) JOIN pg_type USING (oid) ORDER BY place
-    ), grantees
+    SELECT proname, json_build_object('Operator', oprname), types, grantees
     FROM closed JOIN pg_operator ON oprcode::oid = closed.oid
     UNION ALL
-    SELECT proname, '"Cast"', ARRAY[castsource, casttarget]::int8[], grantees FROM closed JOIN pg_cast ON castfunc = closed.oid
+    SELECT proname, '"Cast"', types, grantees FROM closed JOIN pg_cast ON castfunc = closed.oid
 ) AS ways (name, invocation, types, executors)

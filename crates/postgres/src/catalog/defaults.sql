@@ -38,6 +38,29 @@ WITH assigned AS (
         OR name NOT IN (TABLE harmless) AND name !~ '[.]' AND (reset_val IS DISTINCT FROM boot_val AND source <> 'default')
     UNION ALL
     SELECT name, value FROM chosen WHERE role = 0 AND (name ~ '[.]' OR name NOT IN (SELECT name FROM pg_settings))
+    UNION ALL
+    -- It decides what `%` finds, and is no secret, as other names with a dot in the server's files may be.
+    SELECT name, value FROM (VALUES ('pg_trgm.similarity_threshold')) AS it (name), current_setting(name, true) AS value
+    WHERE value <> '' AND name NOT IN (
+        SELECT lower(name) FROM chosen WHERE role IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+    )
+), servers AS (
+    SELECT name, CASE WHEN name IN (TABLE overruled) THEN boot_val ELSE reset_val END AS value FROM pg_settings
+    WHERE name IN ('event_triggers', 'session_replication_role')
+), login_triggers AS (
+    -- The triggers that EventTriggerOnLogin fires for each role, by the values with which that role's sessions start.
+    SELECT pg_roles.oid AS role, json_agg(format('%I.%I', nspname, proname) ORDER BY evtname) AS functions
+    FROM pg_event_trigger JOIN pg_proc ON pg_proc.oid = evtfoid JOIN pg_namespace ON pg_namespace.oid = pronamespace,
+        pg_roles, LATERAL (
+            SELECT json_object_agg(name, coalesce((
+                SELECT value FROM assigned WHERE assigned.name = servers.name AND role IN (0, pg_roles.oid)
+                ORDER BY role DESC, database DESC LIMIT 1
+            ), value))
+            FROM servers
+        ) AS session (settings)
+    WHERE evtevent = 'login' AND (settings ->> 'event_triggers')::bool
+        AND evtenabled::text IN ('A', CASE lower(settings ->> 'session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)
+    GROUP BY pg_roles.oid
 )
 SELECT json_build_object(
     'defaults', (SELECT json_object_agg(name, value) FROM defaults),
@@ -48,10 +71,12 @@ SELECT json_build_object(
                 'is_superuser', rolsuper,
                 'can_login', rolcanlogin AND (rolconnlimit <> 0 OR rolsuper),
                 'may_connect', coalesce(has_database_privilege(oid, current_database(), 'CONNECT'), false),
-                'settings', coalesce(settings, '{}')
+                'settings', coalesce(settings, '{}'),
+                'login_triggers', coalesce(functions, '[]')
             ))
             FROM pg_roles
             LEFT JOIN (SELECT role, json_object_agg(name, value) AS settings FROM chosen GROUP BY role) AS own ON role = oid
+            LEFT JOIN login_triggers ON login_triggers.role = oid
         ),
         'built_in_values', (
             SELECT json_object_agg(name, value) FROM (

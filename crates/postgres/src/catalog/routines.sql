@@ -1,5 +1,5 @@
--- The database's own functions that a query can call. Each has a digest that changes whenever its definition would, and the
--- oids of what that rests on. Of one in C only the signature counts, which spares an extension's thousands. It takes no lock.
+-- The database's own functions that a query or a login can call. Each has a digest that changes whenever its definition would, and
+-- the oids of what that rests on. Of one in C only the signature counts, which spares an extension's thousands. It takes no lock.
 -- A restored source gives out transaction ids again, so the row's xmin cannot stand for its contents.
 -- The digest's upper half is its version, which leaves out the grants to single roles and the names of what the function uses.
 SELECT routine.oid, nspname AS schema, proname AS name,
@@ -39,4 +39,4 @@ LEFT JOIN LATERAL (
         AND prolang <> 13 AND (prosqlbody IS NOT NULL OR pronargdefaults > 0 OR prokind = 'a')
 ) AS printed ON true
 WHERE routine.oid >= $FIRST_OWN AND prokind <> 'p' AND nspname !~ '^pg_temp_' AND nspname <> 'information_schema'
-    AND NOT proargtypes::oid[] || prorettype && '{trigger, event_trigger, internal, cstring}'::regtype[]::oid[]
+    AND NOT proargtypes::oid[] || prorettype && '{trigger, internal, cstring}'::regtype[]::oid[]

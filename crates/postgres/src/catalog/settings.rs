@@ -40,6 +40,7 @@ const FINGERPRINTS: &str = "
             SELECT xmin::text::int8 FROM pg_db_role_setting
             UNION ALL SELECT xmin::text::int8 FROM pg_auth_members
             UNION ALL SELECT xmin::text::int8 FROM pg_policy
+            UNION ALL SELECT hashtextextended(concat(xmin, evtfoid::regproc), 0) FROM pg_event_trigger
             UNION ALL SELECT xmin::text::int8 FROM pg_proc WHERE oid >= $FIRST_OWN
             UNION ALL SELECT xmin::text::int8 FROM pg_rewrite WHERE oid >= $FIRST_OWN
             UNION ALL SELECT xmin::text::int8 FROM pg_database WHERE datname = current_database()

@@ -61,7 +61,7 @@ impl Binder<'_> {
             Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => order,
             Some(order) => return Err(SqlError::unsupported(order)),
         };
-        refuse(offsets_a_limit(query), "OFFSET after a LIMIT in parentheses")?;
+        check_clauses_after_parentheses(query)?;
         self.count_relations(1)?;
         let (outer_tables, before) = (self.common_tables.len(), self.calls);
         if let Some(with) = with {
@@ -406,17 +406,28 @@ fn uses_any(cte: &ast::Cte, others: &[ast::Cte]) -> bool {
     ast::visit_relations(&cte.query, check).is_break()
 }
 
-/// PostgreSQL takes `(… LIMIT 3) OFFSET 1` for one query, and skips before it limits.
-fn offsets_a_limit(query: &ast::Query) -> bool {
-    let has_offset = matches!(query.limit_clause, Some(LimitClause::LimitOffset { offset: Some(_), .. }));
+/// PostgreSQL's `insertSelectOptions` takes `(… LIMIT 3) OFFSET 1` for one query. That has each clause only once, and skips
+/// before it limits.
+fn check_clauses_after_parentheses(query: &ast::Query) -> SqlResult<()> {
+    let has_offset =
+        |it: &ast::Query| matches!(it.limit_clause, Some(LimitClause::LimitOffset { offset: Some(_), .. }));
+    let has_limit = |it: &ast::Query| {
+        it.fetch.is_some() || matches!(it.limit_clause, Some(LimitClause::LimitOffset { limit: Some(_), .. }))
+    };
     let mut body = &*query.body;
-    while has_offset && let SetExpr::Query(inner) = body {
-        if inner.limit_clause.is_some() || inner.fetch.is_some() {
-            return true;
+    while let SetExpr::Query(inner) = body {
+        let clauses = [
+            ("OFFSET", has_offset(query) && has_offset(inner)),
+            ("LIMIT", has_limit(query) && has_limit(inner)),
+            ("WITH", query.with.is_some() && inner.with.is_some()),
+        ];
+        if let Some((clause, _)) = clauses.iter().find(|(_, is_repeated)| *is_repeated) {
+            return Err(syntax_error(format!("multiple {clause} clauses not allowed")));
         }
+        refuse(has_offset(query) && has_limit(inner), "OFFSET after a LIMIT in parentheses")?;
         body = &inner.body;
     }
-    false
+    Ok(())
 }
 
 fn keeps_duplicates(quantifier: SetQuantifier) -> SqlResult<bool> {

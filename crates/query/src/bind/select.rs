@@ -79,7 +79,7 @@ impl Binder<'_> {
                 Some(Distinct::On(exprs)) => binder.place(exprs.iter(), &mut outputs, "DISTINCT ON")?,
                 _ => Vec::new(),
             };
-            binder.check_unused_windows(&select.named_window)?;
+            binder.check_unused_windows(select)?;
 
             let keys = binder.group_keys(&select.group_by, &mut outputs.values[..outputs.shown])?;
             let named = keys.iter().flat_map(|keys| &keys.named).chain(&sorted).chain(&distinct_on);

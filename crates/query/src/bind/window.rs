@@ -133,8 +133,10 @@ impl Binder<'_> {
     }
 
     /// Binds the keys of each `WINDOW` that no call has used. Their names must exist and be granted all the same.
-    pub fn check_unused_windows(&mut self, named: &[ast::NamedWindowDefinition]) -> SqlResult<()> {
-        for ast::NamedWindowDefinition(name, definition) in named.iter().rev() {
+    /// PostgreSQL computes the keys too, and they may fail. So only plain columns of rows that are not grouped will do.
+    pub fn check_unused_windows(&mut self, select: &ast::Select) -> SqlResult<()> {
+        let (mut has_key, mut has_computed_key) = (false, false);
+        for ast::NamedWindowDefinition(name, definition) in select.named_window.iter().rev() {
             let NamedWindowExpr::WindowSpec(spec) = definition else { continue };
             if self.scope().used_windows.contains(&identifier(name)) {
                 self.scope().used_windows.extend(spec.window_name.as_ref().map(identifier));
@@ -142,9 +144,13 @@ impl Binder<'_> {
             }
             for key in spec.partition_by.iter().chain(spec.order_by.iter().map(|item| &item.expr)) {
                 self.in_clause(Clause::WindowArgument, |binder| binder.expr(key))?;
+                has_key = true;
+                has_computed_key |= !matches!(key, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_));
             }
         }
-        Ok(())
+        let has_group_keys = !matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        let is_grouped = has_group_keys || select.having.is_some() || !self.scope().aggregates.is_empty();
+        refuse(has_computed_key || has_key && is_grouped, "an unused WINDOW with these keys")
     }
 
     fn window_definition(&mut self, over: &WindowType) -> SqlResult<Window> {

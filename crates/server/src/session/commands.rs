@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use freshet_sql::lookup::check_may_lock;
 use freshet_sql::memory::out_of_memory;
 use freshet_sql::plan;
 use freshet_sql::setting::switch;
@@ -76,9 +77,33 @@ impl Session<'_> {
                 // As after `PreventInTransactionBlock`, a later error in the pipeline must not undo it.
                 Box::pin(self.commit_implicit()).await.map(|()| Outcome::Done("DISCARD ALL"))?
             }
+            Command::Lock(tables) => {
+                if alone {
+                    self.require_block("LOCK TABLE")?;
+                }
+                check_may_lock(tables, &self.context).map(|()| Outcome::Done("LOCK TABLE"))?
+            }
             Command::Maintenance(tag @ "VACUUM") => self.refuse_block(tag, alone).map(|()| Outcome::Done(tag))?,
             Command::Maintenance(tag) => Outcome::Done(tag),
         })
+    }
+
+    /// Runs the triggers that the source fires at a login of this role, in one transaction. An error ends the session.
+    pub(super) async fn run_login_triggers(&mut self) -> SqlResult<()> {
+        let role = self.settings.now().source().and_then(|source| source.role(&self.context.user.name));
+        let Some(functions) = role.map(|role| role.login_triggers.clone()).filter(|all| !all.is_empty()) else {
+            return Ok(());
+        };
+        for function in &functions {
+            self.start_statement();
+            self.enter(false)?;
+            let Client { requests, replies } = &mut *self.client;
+            let mut work = Box::pin(plan::run_login_trigger(function, Block::query(&mut self.block), &self.context));
+            attend(requests, replies, &self.context.interrupt, work.as_mut()).await?;
+            drop(work);
+            self.apply_set_config()?;
+        }
+        self.commit_implicit().await
     }
 
     fn refuse_block(&self, command: &str, alone: bool) -> SqlResult<()> {

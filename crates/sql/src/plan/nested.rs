@@ -16,7 +16,7 @@ use super::refuse;
 use super::short::{Planning, ShortPlan};
 use super::walk::each_part;
 use crate::routines::{Caller, Calls, Descriptor, Frame, Member, is_same_everywhere};
-use crate::scalar::{Binder, Expr, Scope, SetSource, alias_name, elements_of, output_name};
+use crate::scalar::{Binder, Denial, Expr, Scope, SetSource, alias_name, elements_of, output_name};
 use crate::statement::{Context, OutputColumn};
 
 /// What planning a statement, or running one that reads tables, counts for in a short statement's calls.
@@ -87,6 +87,9 @@ impl NestedPlan {
         let mut binder = Binder::new(declared, &[], &context.locale);
         binder.caller = context.frame.view().map(|view| Caller { context, view, is_printed: false });
         binder.search_path = Some(&context.search_path);
+        if context.frame.is_for_index() {
+            binder.denial = Denial::Never;
+        }
         binder.read_as(&context.frame.origin);
         let typed = binder.bind(expr)?;
         let (collation, domain, (value, ty)) = (typed.collation.clone(), typed.declared, binder.settle(typed)?);
@@ -104,7 +107,7 @@ impl NestedPlan {
             Some([ast::SelectItem::ExprWithAlias { alias, .. }]) => alias_name(alias)?,
             _ => output_name(expr),
         };
-        self.reads = binder.routine_uses.drain(..).map(TableRead::of_routine).collect();
+        self.reads = TableRead::take_from(&mut binder);
         (self.way, self.sets) = (Way::Expression(value), binder.sets);
         self.columns = Ok([Member { name, of: Descriptor::of_value(ty, &collation, domain) }].into()).into();
         Ok(())

@@ -197,8 +197,8 @@ impl Read {
     }
 }
 
-/// Takes the rows of an EXPLAIN ANALYZE's query.
-struct Discard;
+/// Takes rows that no client gets, such as those of an EXPLAIN ANALYZE's query.
+pub(super) struct Discard;
 
 #[async_trait]
 impl RowSink for Discard {

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use freshet_types::database::View;
 use freshet_types::{Table, TableName, ViewQuery};
 
+use crate::access::check_usage;
 use crate::lookup::{Allowed, Found};
 use crate::namespace::Reference;
 use crate::routines::RoutineUse;
+use crate::scalar::Binder;
 use crate::statement::Context;
 
 /// One mention of a table or a view in a query.
@@ -32,6 +34,8 @@ pub enum Meaning {
     Parent(Arc<Table>),
     /// One of the source's functions.
     Routine(RoutineUse),
+    /// A type or a collation, whose schema the session must be allowed to use.
+    InSchema,
     View {
         name: TableName<'static>,
         query: Arc<ViewQuery>,
@@ -43,30 +47,29 @@ pub enum Meaning {
 }
 
 impl TableRead {
-    /// The mention of a function.
-    pub fn of_routine(used: RoutineUse) -> TableRead {
-        TableRead {
-            name: used.name.clone(),
-            within: None,
-            meaning: Meaning::Routine(used),
-            policy: None,
-            is_used: Vec::new(),
-        }
+    /// Takes the mentions of functions, types and collations that a scalar binder has met.
+    pub fn take_from(binder: &mut Binder<'_>) -> Vec<TableRead> {
+        let routines = binder.routine_uses.drain(..).map(|used| (used.name.clone(), Meaning::Routine(used)));
+        let all = routines.chain(binder.qualified_names.drain(..).map(|name| (name, Meaning::InSchema)));
+        all.map(|(name, meaning)| TableRead { name, within: None, meaning, policy: None, is_used: Vec::new() })
+            .collect()
     }
 
     /// The definition of the table, unless it is a view.
     pub fn table(&self) -> Option<&Arc<Table>> {
         match &self.meaning {
             Meaning::Table(table) | Meaning::Parent(table) => Some(table),
-            Meaning::View { .. } | Meaning::Routine(_) => None,
+            Meaning::View { .. } | Meaning::Routine(_) | Meaning::InSchema => None,
         }
     }
 
     /// Whether the name still means this definition, and the session may read the columns that are used.
     /// If not, binding the statement again finds a new plan, or the error.
     pub fn holds(&self, context: &Context, view: &dyn View) -> bool {
-        if let Meaning::Routine(used) = &self.meaning {
-            return used.holds(context, view);
+        match &self.meaning {
+            Meaning::Routine(used) => return used.holds(context, view),
+            Meaning::InSchema => return check_usage(&self.name, context, view).is_ok(),
+            Meaning::Table(_) | Meaning::Parent(_) | Meaning::View { .. } => {}
         }
         let Ok(Some(Allowed { found, readable, policy })) =
             self.name.find_within(self.within.as_deref(), context, view)

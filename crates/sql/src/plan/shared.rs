@@ -117,7 +117,7 @@ fn weight(Wording { text, declared }: &Wording, plan: &Plan) -> u64 {
     let stars = text.matches('*').count() + plan.first.table.as_ref().map_or(0, |_| text.matches('(').count());
     let of_text = |text: &str| 2 * tokens_at_once(text) + text.len() / 16;
     let beneath = plan.first.reads().iter().map(|read| match &read.meaning {
-        Meaning::Table(_) => 0,
+        Meaning::Table(_) | Meaning::InSchema => 0,
         Meaning::Parent(_) => 4 * MEMBERS_KEPT_MAX,
         Meaning::View { query, .. } => of_text(&query.sql),
         Meaning::Routine(used) => of_text(&used.chosen.body),

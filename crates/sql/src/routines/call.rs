@@ -90,7 +90,8 @@ impl RoutineCall {
 
     /// The result for these arguments. A statement remembers those of a function that is not volatile.
     pub fn apply(&self, values: &[Value], context: &Context) -> SqlResult<Value> {
-        match context.frame.calls.as_ref().filter(|_| !self.is_volatile && !context.frame.is_altered) {
+        let may_differ = self.is_volatile || context.frame.is_altered || context.user.is_logging_in;
+        match context.frame.calls.as_ref().filter(|_| !may_differ) {
             Some(calls) => {
                 let mut key = self.identity.to_vec();
                 values.iter().for_each(|value| Field::from(value).encode(&mut key));
@@ -103,7 +104,11 @@ impl RoutineCall {
     /// The result for constant arguments while a report is planned, if that is quickly had. Within a
     /// function it is never tried, since a recursion would not see the condition that ends it.
     pub fn fold(&self, values: &[Value], context: &Context) -> Option<Value> {
-        let calls = context.frame.calls.as_ref().filter(|_| context.frame.depth == 0 && !self.is_volatile)?;
+        let calls = context
+            .frame
+            .calls
+            .as_ref()
+            .filter(|_| context.frame.depth == 0 && !self.is_volatile && !context.user.is_logging_in)?;
         let frame = Frame::brief(calls.view.clone(), context.interrupt.clone());
         let context = Context { frame, ..context.clone() };
         let result = self.run(values, &context).ok()?;

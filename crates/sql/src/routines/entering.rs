@@ -7,33 +7,35 @@ use freshet_types::{SqlError, SqlResult};
 
 use crate::access::{narrower_path, revoked_built_ins};
 use crate::namespace::SearchPath;
-use crate::setting::{SettingValues, bears_on_answers};
+use crate::setting::{SettingValues, bears_on_answers, duration, duration_text, size_text, switch};
 use crate::statement::Context;
 
 /// A session's settings, with one that a function has set.
 struct Overlaid {
     outer: Option<Arc<dyn SettingValues>>,
     name: String,
-    value: String,
+    /// As `SHOW` prints it, if that is known.
+    value: Option<String>,
 }
 
 impl SettingValues for Overlaid {
     fn all(&self) -> Vec<(String, String)> {
         let others =
             self.outer.iter().flat_map(|it| it.all()).filter(|(name, _)| !name.eq_ignore_ascii_case(&self.name));
-        others.chain([(self.name.clone(), self.value.clone())]).collect()
+        others.chain(self.value.clone().map(|value| (self.name.clone(), value))).collect()
     }
 
     fn get(&self, name: &str) -> Option<&str> {
-        if name.eq_ignore_ascii_case(&self.name) { Some(&self.value) } else { self.outer.as_ref()?.get(name) }
+        if name.eq_ignore_ascii_case(&self.name) { self.value.as_deref() } else { self.outer.as_ref()?.get(name) }
     }
 
     fn is_withheld(&self, name: &str) -> bool {
-        self.outer.as_ref().is_some_and(|outer| outer.is_withheld(name))
+        self.value.is_none() && name.eq_ignore_ascii_case(&self.name)
+            || self.outer.as_ref().is_some_and(|outer| outer.is_withheld(name))
     }
 
-    fn checked(&self, _: &str, _: Option<&str>) -> SqlResult<String> {
-        Err(SqlError::unsupported("changing a setting in a function"))
+    fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
+        self.outer.as_ref().ok_or_else(|| SqlError::unsupported("changing a setting here"))?.checked(name, value)
     }
 }
 
@@ -75,18 +77,33 @@ fn become_owner(routine: &Routine, context: &mut Context) -> SqlResult<()> {
 
 fn set(name: &str, value: &str, context: &mut Context) -> SqlResult<()> {
     let refusal = || SqlError::unsupported(format_args!("{name} = '{value}' in a function"));
-    match &*name.to_ascii_lowercase() {
+    let shown = match &*name.to_ascii_lowercase() {
         "search_path" => {
-            context.search_path = SearchPath::parse(value, context.user.current_name()).ok_or_else(refusal)?.into()
+            context.search_path = SearchPath::parse(value, context.user.current_name()).ok_or_else(refusal)?.into();
+            Some(value.to_owned())
         }
-        "timezone" => context.locale.zone = context.locale.zone.for_session(value)?,
+        "timezone" => {
+            context.locale.zone = context.locale.zone.for_session(value)?;
+            Some(context.locale.zone.name().to_owned())
+        }
         _ if bears_on_answers(name) => {
             let is_unchanged = context.setting(name).is_some_and(|current| current.eq_ignore_ascii_case(value));
             return if is_unchanged { Ok(()) } else { Err(refusal()) };
         }
-        _ => {}
-    }
-    context.settings =
-        Some(Arc::new(Overlaid { outer: context.settings.take(), name: name.into(), value: value.into() }));
+        name => shown(name, value),
+    };
+    context.settings = Some(Arc::new(Overlaid { outer: context.settings.take(), name: name.into(), value: shown }));
     Ok(())
+}
+
+/// What `SHOW` prints for a value that a `SET` clause has kept as it was written. `None` if that is not known.
+fn shown(name: &str, value: &str) -> Option<String> {
+    match name {
+        _ if name.contains('.') || name == "application_name" || matches!(value, "on" | "off") => {
+            Some(value.to_owned())
+        }
+        "row_security" => switch(value).ok().map(|is_on| if is_on { "on" } else { "off" }.to_owned()),
+        _ if name.ends_with("_timeout") => duration(value).ok().map(duration_text),
+        _ => size_text(name, value),
+    }
 }

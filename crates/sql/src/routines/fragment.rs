@@ -1,7 +1,7 @@
 //! One query or expression of a function's body, with the plans that it has had.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use freshet_types::{Declared, ErrorCause, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::typing::is_collatable;
@@ -9,11 +9,13 @@ use parking_lot::RwLock;
 use sqlparser::ast;
 
 use super::descriptor::{Descriptor, Member};
+use super::folding::folded_parts;
 use super::origin::Origin;
 use super::sql_body::expression_of;
 use crate::hidden::{is_restricted, without_values};
 use crate::memory::{Tally, footprint};
 use crate::plan::NestedPlan;
+use crate::setting::bears_on_answers;
 use crate::statement::Context;
 use crate::syntax::parse_query;
 
@@ -34,6 +36,7 @@ pub struct Fragment {
     /// Whether it is from [`Fragment::first_row`].
     is_first_row: bool,
     plans: RwLock<Vec<Arc<NestedPlan>>>,
+    folded_parts: OnceLock<Vec<Fragment>>,
 }
 
 /// The first rows of a fragment.
@@ -52,6 +55,7 @@ impl Fragment {
             is_stopped: false,
             is_first_row: false,
             plans: RwLock::default(),
+            folded_parts: OnceLock::new(),
         }
     }
 
@@ -76,6 +80,13 @@ impl Fragment {
         first.is_stopped.then_some(first)
     }
 
+    /// A fragment, with the same parameters, for each part that [the source computes while it plans](super::folding).
+    pub fn folded_parts(&self) -> &[Fragment] {
+        let ast::Statement::Query(query) = &self.statement else { unreachable!("a fragment is made of a query") };
+        let fragment = |part| Fragment::new(part, self.origin.clone());
+        self.folded_parts.get_or_init(|| folded_parts(query).into_iter().map(fragment).collect())
+    }
+
     /// The type of the first column of a fragment that has no parameters. It is not run.
     pub fn first_type(&self, context: &Context) -> SqlResult<Type> {
         Ok(self.plan(&[], context)?.columns(&self.statement, context)?[0].of.ty)
@@ -83,6 +94,9 @@ impl Fragment {
 
     /// Gives at most `rows_max` rows, for parameters of these types and values.
     pub fn run(&self, types: &[Descriptor], values: &[Value], rows_max: usize, context: &Context) -> SqlResult<Rows> {
+        if context.user.is_logging_in {
+            check_may_go_on(context)?;
+        }
         let context = &*self.context(types, context);
         let (plan, mut tally) = (self.plan(types, context)?, Tally::default());
         if let Some(calls) = context.frame.calls.as_ref().filter(|_| !plan.is_expression()) {
@@ -203,6 +217,16 @@ pub fn charge(tally: &mut Tally, bytes: usize, context: &Context) -> SqlResult<(
     }
     Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory for the rows and variables of a function")
         .with_hint("Give it fewer rows, or start the node with a larger --query-memory."))
+}
+
+/// Fails if a login trigger has changed a setting that its next step would go by on the source.
+fn check_may_go_on(context: &Context) -> SqlResult<()> {
+    let changes = context.setting_changes.lock();
+    let Some(change) = changes.iter().find(|it| bears_on_answers(&it.name) || it.name == "row_security") else {
+        return Ok(());
+    };
+    Err(SqlError::unsupported(format_args!("a login trigger that goes on after it has set {}", change.name))
+        .with_hint("Make that its last step, or a trigger of its own."))
 }
 
 fn reads_only_functions(query: &ast::Query) -> bool {

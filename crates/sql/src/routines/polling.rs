@@ -6,6 +6,9 @@
 //!
 //! Invariant: under READ COMMITTED, no statement is told a later position and also has a function read a table, in either
 //! order. Whichever comes second is refused. The order is not the source's, since calls are folded and remembered.
+//!
+//! A `VOLATILE` function may also wait for a row, which the source shows it once that is committed. Such a loop gives itself
+//! away by a turn that changes no variable, and is refused too.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
@@ -71,7 +74,12 @@ impl Polling {
         if self.done.load(Relaxed) == deed || self.done.fetch_or(deed, Relaxed) | deed == deed {
             return Ok(());
         }
-        Err(SqlError::unsupported("waiting for a position in a statement whose functions read tables")
-            .with_hint("A function sees only its caller's snapshot. Run WAIT FOR LSN before the statement."))
+        Err(cannot_wait())
     }
+}
+
+/// The refusal of a loop that waits for a later commit, whose rows the source would show it.
+pub(super) fn cannot_wait() -> SqlError {
+    SqlError::unsupported("waiting for a position or a row in a statement whose functions read tables")
+        .with_hint("A function sees only its caller's snapshot. Wait in the client, as with WAIT FOR LSN.")
 }

@@ -1,5 +1,6 @@
 //! Parses the statements of a function, and the body of one in the language SQL.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use freshet_types::routine::Routine;
@@ -7,7 +8,8 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::Conventions;
 use sqlparser::ast::{self, SelectItem};
 
-use super::variables::{Meaning, Precedence, mark};
+use super::variables::{Meaning, Precedence, mark, parameter_of};
+use crate::quote::quote_text;
 use crate::syntax::{self, Command, as_source_reads, parse_query, printed};
 
 /// Parses a statement that must only read.
@@ -25,6 +27,29 @@ pub fn parse_read(text: &str) -> SqlResult<ast::Query> {
         return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
     }
     parse_query(text)
+}
+
+/// Parses a statement of a login trigger, which may also change a setting. `SET` becomes a call of `set_config`.
+fn parse_in_trigger(text: &str) -> SqlResult<ast::Query> {
+    match syntax::parse(text)? {
+        Command::Set { name, value, local } => {
+            let value = value.as_deref().map_or("NULL".to_owned(), quote_text);
+            parse_in_trigger(&format!("SELECT pg_catalog.set_config({}, {value}, {local})", quote_text(&name)))
+        }
+        Command::Data(statement)
+            if let ast::Statement::Query(query) = &*statement
+                && syntax::only_reads(&statement)
+                && syntax::changes_per_row(&statement) > 0 =>
+        {
+            Ok(ast::Query::clone(query))
+        }
+        _ => parse_read(text),
+    }
+}
+
+/// The parser of the statements in the body of `routine`.
+pub fn parser_for(routine: &Routine) -> fn(&str) -> SqlResult<ast::Query> {
+    if routine.is_event_trigger() { parse_in_trigger } else { parse_read }
 }
 
 fn first_word(text: &str) -> String {
@@ -93,6 +118,21 @@ pub fn expression_of(query: &ast::Query) -> Option<&ast::Expr> {
 pub fn only_expression(routine: &Routine, conventions: Conventions) -> Option<ast::Expr> {
     let [query] = &queries(routine, conventions).ok()?[..] else { return None };
     expression_of(query).cloned()
+}
+
+/// Whether the body is one expression in SQL that leaves a parameter out.
+pub fn ignores_a_parameter(routine: &Routine, conventions: Conventions) -> bool {
+    let Some(body) = (routine.language == "sql").then(|| only_expression(routine, conventions)).flatten() else {
+        return false;
+    };
+    let is_named = |parameter| {
+        let find = |expr: &ast::Expr| match parameter_of(expr) {
+            Some(named) if named == parameter => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        ast::visit_expressions(&body, find).is_break()
+    };
+    !(0..routine.inputs().count()).all(is_named)
 }
 
 /// Parses an expression that stands alone, such as a parameter's default.

@@ -2,7 +2,7 @@
 
 use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
-use freshet_types::routine::{Routine, RoutineField, RoutineType};
+use freshet_types::routine::{EVENT_TRIGGER, Routine, RoutineField, RoutineType};
 use freshet_types::settings::CollationDefinition;
 use freshet_types::{
     Declared, EnumType, Interned, Limit, OpaqueType, SqlError, SqlResult, SqlState, TableName, Type, TypeFacts,
@@ -58,6 +58,11 @@ pub fn is_polymorphic_array(oid: u32) -> bool {
     matches!(oid, ANY_ARRAY | ANY_COMPATIBLE_ARRAY)
 }
 
+/// Whether a function whose result has the type with this oid returns nothing.
+pub fn is_void(oid: u32) -> bool {
+    matches!(oid, VOID | EVENT_TRIGGER)
+}
+
 /// The type of a function that returns nothing. Its one value is the empty text.
 pub fn void() -> Type {
     Type::Opaque(Interned::new(OpaqueType { name: built_in_name(VOID, "void"), ..OpaqueType::default() }))
@@ -107,9 +112,10 @@ impl Types<'_> {
         if is_polymorphic(oid) {
             return self.polymorphism.resolve(oid);
         }
-        if let Some(ty) =
-            system_type(oid).or_else(|| find_built_in(|known, _| known == oid)).or((oid == VOID).then(void))
-        {
+        if is_void(oid) {
+            return Ok(void());
+        }
+        if let Some(ty) = system_type(oid).or_else(|| find_built_in(|known, _| known == oid)) {
             return Ok(ty);
         }
         let it = self.routine.types.get(&oid).ok_or_else(|| self.refusal("a row within another type"))?;

@@ -69,6 +69,16 @@ impl Variable<'_> {
     }
 }
 
+/// The index of the parameter that `expr` stands for, if it is a marked name or a number such as `$1`.
+pub fn parameter_of(expr: &ast::Expr) -> Option<usize> {
+    match expr {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+            name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)
+        }
+        _ => Variable::of(expr).map(|variable| variable.parameter),
+    }
+}
+
 /// Marks each name that `find` knows. It is asked about `$1` too, which is then numbered anew.
 pub fn mark(tree: &mut impl VisitMut, precedence: Precedence, mut find: impl FnMut(&[String]) -> Option<Meaning>) {
     let ControlFlow::<Infallible>::Continue(()) = visit_expressions_mut(tree, |expr| {

@@ -20,8 +20,9 @@ pub use self::names::{
     IDENTIFIER_BYTES_MAX, identifier, is_bare_call, name_in_schema, refuse_negated_position, truncated, unparenthesized,
 };
 pub use bind::{
-    Binder, Denial, Purpose, Relation, SetSource, Subquery, SubqueryUse, TableFunction, Typed, check_literal_of,
-    check_overloads, comparison_type, elements_of, refuse_nondeterministic, row_fields, system_type, text_of_key,
+    Binder, Denial, LIMITED_DOMAINS, Purpose, Relation, SetSource, Subquery, SubqueryUse, TableFunction, Typed,
+    check_literal_of, check_overloads, comparison_type, elements_of, refuse_nondeterministic, row_fields, system_type,
+    text_of_key,
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};

@@ -86,6 +86,7 @@ const FOREIGN_WORDS: [Keyword; 23] = {
 /// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     refuse_other_bases(tokens)?;
+    refuse_junk_after_numbers(tokens)?;
     refuse_interval_precision(tokens)?;
     let (mut last_keyword, mut after_string, mut null_tests) = (Keyword::NoKeyword, false, Vec::new());
     let (mut has_from, mut awaits_table, mut after_only) = (false, false, false);
@@ -377,6 +378,25 @@ fn refuse_other_bases(tokens: &[TokenWithSpan]) -> SqlResult<()> {
     } else {
         Ok(())
     }
+}
+
+/// The parser would read `1x` as `1 AS x`, and `1L` as a number.
+fn refuse_junk_after_numbers(tokens: &[TokenWithSpan]) -> SqlResult<()> {
+    for (at, it) in tokens.iter().enumerate() {
+        let Token::Number(digits, is_long) = &it.token else { continue };
+        let next = tokens.get(at + 1).map(|next| &next.token);
+        if *is_long || matches!(next, Some(Token::Word(word)) if word.quote_style.is_none()) {
+            return Err(syntax_error(format!("trailing junk after numeric literal at or near \"{digits}\"")));
+        }
+    }
+    Ok(())
+}
+
+/// Whether a string follows an `AS`. In a query the parser would take it for an alias.
+pub fn has_string_after_as(tokens: &[TokenWithSpan]) -> bool {
+    let is_string = |at: usize| matches!(tokens[at].token, Token::SingleQuotedString(_));
+    (0..tokens.len())
+        .any(|at| keyword_of(&tokens[at]) == Keyword::AS && visible(tokens, at + 1).next().is_some_and(is_string))
 }
 
 /// The parser would read `interval(0) '1.5 s'` without its precision.

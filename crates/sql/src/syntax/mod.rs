@@ -95,6 +95,8 @@ pub enum Command {
     Deallocate(Option<String>),
     DiscardAll,
     Wait(Wait),
+    /// `LOCK … IN ACCESS SHARE MODE`.
+    Lock(Vec<ast::ObjectName>),
     /// Upkeep that the store does by itself.
     Maintenance(&'static str),
 }
@@ -152,11 +154,15 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     let has_expansions = expansions::are_needed(&tokens);
     advisory::check(&tokens)?;
     let has_set_config = set_config::is_named(&tokens);
+    let has_string_after_as = dialect::has_string_after_as(&tokens);
     let mut words = Words::new(tokens);
     let mut data = |words: &mut Words| {
         let refusal = |error: &SqlError| dialect::other_ddl(statement).or_else(|| lacking::refusal(statement, error));
         let mut tree = words.statement().map_err(|error| refusal(&error).unwrap_or(error))?;
         words.end().map_err(|error| lacking::refusal(statement, &error).unwrap_or(error))?;
+        if has_string_after_as && matches!(tree, ast::Statement::Query(_)) {
+            return Err(syntax_error("syntax error: an alias cannot be a string"));
+        }
         if maybe_deep {
             depth::check_tree(&tree)?;
         }
@@ -219,12 +225,12 @@ pub fn parse_type(text: &str) -> Option<ast::DataType> {
 /// A reader's snapshot keeps its tables as they are, which is all that the weakest lock is for.
 fn lock(words: &mut Words) -> SqlResult<Command> {
     words.take("table");
-    words.list(Words::object_name)?;
+    let tables = words.list(Words::object_name)?;
     if !words.take("in access share mode") {
         return Err(SqlError::unsupported("LOCK in any mode but ACCESS SHARE"));
     }
     words.take("nowait");
-    Ok(Command::Maintenance("LOCK TABLE"))
+    Ok(Command::Lock(tables))
 }
 
 #[cfg(test)]

@@ -1,10 +1,10 @@
 //! Keeps up to date those of the [`Overrides`] that follow from names alone: the relations and
-//! types that could hide another along a search path, and the names of sequences.
+//! types that could hide another along a search path, the types that a call could name, and the names of sequences.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::name::PUBLIC;
-use freshet_types::overrides::{Overrides, looks_like_sequence};
+use freshet_types::overrides::{CASTS_SCHEMA, Overrides, looks_like_sequence};
 
 use crate::pgoutput::Oid;
 use crate::system_catalog::rows::{PG_CATALOG, PgClass, PgNamespace, PgPublication, PgPublicationRel, PgType};
@@ -16,7 +16,7 @@ pub fn find_all(overrides: &mut Overrides, view: View, publication: &str) {
         Default::default();
     let (mut relations, mut types) = (BTreeSet::new(), BTreeSet::new());
     view.for_each(|class: PgClass| _ = relations.insert(class.relname));
-    view.for_each(|it: PgType| types.extend(can_be_hidden(&it).then_some(it.typname)));
+    view.for_each(|it: PgType| types.extend((can_be_hidden(&it) || can_be_called(&it)).then_some(it.typname)));
     find(overrides, view, publication, &relations, &types);
 }
 
@@ -41,7 +41,14 @@ pub fn update(overrides: &mut Overrides, view: View, publication: &str, touched:
 }
 
 fn can_be_hidden(it: &PgType) -> bool {
-    it.typtype == b'e' || it.typname == "citext" || it.typnamespace == PG_CATALOG && it.typcategory != b'A'
+    matches!(it.typtype, b'e' | b'd')
+        || it.typname == "citext"
+        || it.typnamespace == PG_CATALOG && it.typcategory != b'A'
+}
+
+/// Whether PostgreSQL's `FuncNameAsType` takes a call by its name for a cast. Replicas know the built-in types anyway.
+fn can_be_called(it: &PgType) -> bool {
+    it.typnamespace != PG_CATALOG && it.typrelid == 0 && !it.is_array()
 }
 
 fn find(
@@ -77,6 +84,10 @@ fn find(
         }
     }
     for namesakes in type_names.iter().map(|name| view.types_named(name)) {
+        let mut called = namesakes.iter().filter(|it| can_be_called(it));
+        if let Some(it) = called.find(|it| schema(it.typnamespace) != "information_schema") {
+            overrides.types.insert((CASTS_SCHEMA.to_owned(), it.typname.clone()));
+        }
         if namesakes.len() > 1 && namesakes.iter().any(can_be_hidden) {
             overrides.types.extend(namesakes.into_iter().map(|it| (schema(it.typnamespace), it.typname)));
         }

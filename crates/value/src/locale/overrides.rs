@@ -3,7 +3,7 @@
 //! arguments, whether or not the source would prefer it.
 
 use freshet_types::database::View;
-use freshet_types::overrides::{Cast, ClosedFunction, Overload, Overrides, looks_like_sequence};
+use freshet_types::overrides::{CASTS_SCHEMA, Cast, ClosedFunction, Overload, Overrides, looks_like_sequence};
 use freshet_types::routine::RoutineEntry;
 use freshet_types::settings::CollationDefinition;
 use freshet_types::{SqlError, SqlResult, Type};
@@ -84,6 +84,11 @@ impl SourceOverrides {
         self.listed.routines.get(name).into_iter().flatten()
     }
 
+    /// Whether `other` lists the same functions.
+    pub fn have_routines_of(&self, other: &SourceOverrides) -> bool {
+        self.listed.routines == other.listed.routines
+    }
+
     /// Whether the source has made a cast that it applies unasked.
     pub fn have_implicit_casts(&self) -> bool {
         self.listed.casts.iter().any(|cast| cast.is_implicit)
@@ -99,11 +104,20 @@ impl SourceOverrides {
     }
 
     pub fn have_types(&self) -> bool {
-        !self.listed.types.is_empty()
+        self.type_namesakes().next().is_some()
     }
 
     pub fn have_type_anywhere(&self, name: &str) -> bool {
-        self.listed.types.iter().any(|(_, listed)| listed == name)
+        self.type_namesakes().any(|listed| listed == name)
+    }
+
+    fn type_namesakes(&self) -> impl Iterator<Item = &String> {
+        self.listed.types.iter().rev().map_while(|(schema, name)| (schema != CASTS_SCHEMA).then_some(name))
+    }
+
+    /// Whether a call by this name may be a cast to a type of the source's own.
+    pub fn may_call_type(&self, name: &str) -> bool {
+        self.have_type(CASTS_SCHEMA, name)
     }
 
     /// The source's own, by their full names.

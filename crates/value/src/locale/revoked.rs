@@ -5,16 +5,19 @@
 //!
 //! Our built-in functions do not match the source's overload by overload. So a call is denied, as on
 //! the source, if the role has lost every function of its name, and refused if it may mean a lost one.
+//! A role that has lost a function which runs without being named is refused altogether.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_types::overrides::{ClosedFunction, Invocation};
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{SqlError, SqlResult, SqlState};
 
-use crate::cast::{Coercion, can_cast};
-use crate::format::{type_of_oid, type_oid};
-use crate::typing::unbounded;
+/// The functions that PostgreSQL's grammar calls for syntax such as `trim(… FROM …)`, those whose calls our parser takes for
+/// such syntax, and those that are rewritten before a statement is bound.
+const BEHIND_SYNTAX: &str = "btrim extract like_escape ltrim overlaps overlay position rtrim similar_to_escape substring \
+    system_user timezone ceil floor substr _pg_expandarray _pg_truetypid _pg_truetypmod pg_get_keywords \
+    pg_options_to_table pg_partition_ancestors ts_token_type";
 
 /// The default is a role that has lost nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -53,47 +56,20 @@ impl Revoked {
         outcome
     }
 
-    /// Fails if a lost function may stand behind the operator. `None` is an operand whose type is open.
-    pub fn check_operator(&self, symbol: &str, operands: &[Option<Type>]) -> SqlResult<()> {
-        self.refuse_any(|lost| {
-            matches!(&lost.invocation, Invocation::Operator(it) if it == symbol)
-                && lost.types.len() == operands.len()
-                && operands.iter().zip(&lost.types).all(|(given, &wanted)| given.is_none_or(|it| fits(it, wanted)))
-        })
-    }
-
-    /// Fails if a lost function stands behind the cast.
-    pub fn check_cast(&self, from: Type, to: Type) -> SqlResult<()> {
-        if let (Type::Array(from), Type::Array(to)) = (from, to) {
-            return self.check_cast(*from, *to);
-        }
-        if from == to {
-            return Ok(());
-        }
-        if to != unbounded(to) {
-            self.check_fitting(to)?;
-        }
-        self.refuse_any(|lost| lost.invocation == Invocation::Cast && lost.types == [from, to].map(type_oid))
-    }
-
-    /// Fails if a lost function gives values of this type their length or their precision.
-    pub fn check_fitting(&self, ty: Type) -> SqlResult<()> {
-        self.refuse_any(|lost| lost.invocation == Invocation::Cast && lost.types == [type_oid(ty); 2])
-    }
-
-    fn refuse_any(&self, may_be_meant: impl Fn(&&ClosedFunction) -> bool) -> SqlResult<()> {
-        self.all().find(may_be_meant).map_or(Ok(()), |lost| Err(refusal(lost)))
+    /// Fails if a lost function can run without being named. PostgreSQL calls those in too many places to follow.
+    pub fn check_all_are_named(&self) -> SqlResult<()> {
+        let runs_unnamed = |lost: &&ClosedFunction| {
+            !matches!(lost.invocation, Invocation::Call { .. }) || BEHIND_SYNTAX.split(' ').any(|it| it == lost.name)
+        };
+        let Some(ClosedFunction { name, .. }) = self.all().find(runs_unnamed) else { return Ok(()) };
+        Err(SqlError::unsupported(format_args!("a role from which the source has revoked {name}"))
+            .with_detail("That function can run without being named: behind an operator, a cast or other syntax.")
+            .with_hint("Grant the role EXECUTE on it there."))
     }
 
     fn all(&self) -> impl Iterator<Item = &ClosedFunction> {
         self.0.as_deref().unwrap_or_default().iter()
     }
-}
-
-fn fits(given: Type, wanted: u32) -> bool {
-    wanted == ClosedFunction::ANY_TYPE
-        || wanted == type_oid(given)
-        || type_of_oid(wanted).is_some_and(|to| can_cast(given, to, Coercion::Implicit))
 }
 
 fn refusal(lost: &ClosedFunction) -> SqlError {

@@ -1,7 +1,7 @@
 //! Every setting that there is, and which values each accepts.
 
 use freshet_sql::lacking_settings::no_such_setting;
-use freshet_sql::setting::{duration, duration_text, switch};
+use freshet_sql::setting::{duration, duration_text, size_text, switch};
 use freshet_sql::system::SERVER_VERSION;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::TimeZone;
@@ -46,7 +46,7 @@ const OFF: Accepts = Only(&["off", "false", "no", "0"]);
 const NO_TIMEOUT: Accepts = Only(&["0", "0ms", "0s"]);
 const ANY_DURATION: Accepts = Checked(|value| duration(value).map(duration_text));
 const ANY_SWITCH: Accepts = Checked(|value| Ok(on_or_off(switch(value)?).to_owned()));
-/// For PostgreSQL's planner or its memory. It is kept as it is written, and changes nothing.
+/// For PostgreSQL's planner or its memory. It changes nothing, and any value but a size is kept as it is written.
 const TUNING: Accepts = Checked(|value| Ok(value.chars().take(63).collect()));
 
 pub static SETTINGS: &[Setting] = &[
@@ -136,7 +136,7 @@ impl Setting {
     pub fn check(&self, value: &str, present: &str, zone: &TimeZone) -> SqlResult<String> {
         let Setting { name, default, .. } = *self;
         match self.accepts {
-            Checked(check) => check(value),
+            Checked(check) => size_text(name, value).map_or_else(|| check(value), Ok),
             Amended(amend) => amend(value, present),
             Zone => Ok(zone.for_session(value)?.name().to_owned()),
             Only(spellings) if spellings.contains(&&*value.to_ascii_lowercase().replace(' ', "")) => Ok(default.into()),

@@ -41,9 +41,9 @@ impl<'a> QueryBinder<'a> {
             resolved
         }));
         let mut value = bind(&mut scalar)?;
-        let uses = take(&mut scalar.routine_uses);
+        let (calls_source, uses) = (!scalar.routine_uses.is_empty(), TableRead::take_from(&mut scalar));
         let (inferred, sets, _) = scalar.finish();
-        self.runs_routines |= !uses.is_empty() && !sets.is_empty();
+        self.runs_routines |= calls_source && !sets.is_empty();
         self.note_uses(uses);
         self.parameters = inferred;
 
@@ -73,13 +73,13 @@ impl<'a> QueryBinder<'a> {
         (scalar.parameters, scalar.sets) = (take(&mut self.parameters), take(&mut self.sets));
         let outcome = work(&mut scalar);
         self.runs_routines |= !scalar.routine_uses.is_empty();
-        self.note_uses(take(&mut scalar.routine_uses));
+        self.note_uses(TableRead::take_from(&mut scalar));
         (self.parameters, self.sets, _) = scalar.finish();
         outcome
     }
 
-    fn note_uses(&mut self, uses: Vec<RoutineUse>) {
-        self.reads.extend(uses.into_iter().map(|used| (TableRead::of_routine(used), 0..0)));
+    fn note_uses(&mut self, uses: Vec<TableRead>) {
+        self.reads.extend(uses.into_iter().map(|used| (used, 0..0)));
     }
 
     /// The calls of the source's functions since the statement had so many `reads`.

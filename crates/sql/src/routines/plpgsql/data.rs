@@ -19,7 +19,7 @@ use crate::scalar::json_of_fields;
 use crate::statement::Context;
 
 /// What a variable holds, or an expression gives.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum Datum {
     Scalar(Descriptor, Value),
     /// `values` is `None` while the whole row is NULL.
@@ -98,6 +98,11 @@ impl Datum {
 }
 
 impl<'a> Variables<'a> {
+    /// What each variable holds.
+    pub fn data(&self) -> impl Iterator<Item = &Datum> {
+        self.all.iter().map(|variable| &variable.datum)
+    }
+
     /// Each is a record with no value, until it is declared.
     pub fn new(names: &'a [String], domains: &'a Domains, context: &'a Context) -> Variables<'a> {
         Variables { all: vec![Variable::record(); names.len()], names, domains, context, tally: Tally::default() }

@@ -7,23 +7,30 @@ use freshet_value::typing::element_type;
 
 use super::data::Datum;
 use super::tree::{NamedRelation, Query};
+use crate::access::check_usage;
 use crate::error::undefined_column;
 use crate::lookup::Found;
-use crate::namespace::Reference;
+use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::routines::descriptor::{Descriptor, Member};
+use crate::scalar::LIMITED_DOMAINS;
 use crate::statement::Context;
 use crate::syntax::lexemes;
 
 /// A NULL of the type that has the name of `relation`. `null` is a query for one.
 pub fn null_of_type(relation: &NamedRelation, null: &Query, context: &Context) -> SqlResult<Datum> {
+    let name = in_its_schema(usable_name(relation, context)?, context)?;
     let ty = match null.fragment.as_ref().map_err(Clone::clone).and_then(|it| it.first_type(context)) {
+        // A cast to one of these gives its base type, which has none of its limits.
+        Ok(_) if name.schema.as_deref() == Some(INFORMATION_SCHEMA) && LIMITED_DOMAINS.contains(&&*name.table) => {
+            return null_of_domain(relation, &name, context)?.ok_or_else(|| refusal(relation));
+        }
         Ok(ty) => ty,
         Err(error) => {
             let is_passing = |other: &SqlError| other.state == SqlState::OBJECT_IN_USE;
-            let null = match null_of_domain(relation, context) {
+            let null = match null_of_domain(relation, &name, context) {
                 Ok(Some(null)) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Ok(null),
                 Err(other) if is_passing(&other) => Err(other),
-                _ => null_of_relation(relation, None, context),
+                _ => columns_of(relation, &name, true, context).map(null_row),
             };
             return null.map_err(|it| if is_passing(&it) { it } else { error });
         }
@@ -42,17 +49,15 @@ pub fn null_of_type(relation: &NamedRelation, null: &Query, context: &Context) -
 }
 
 /// A NULL of the domain that has the name of `relation`, if there is one that a variable can have.
-fn null_of_domain(relation: &NamedRelation, context: &Context) -> SqlResult<Option<Datum>> {
+fn null_of_domain(relation: &NamedRelation, reference: &Reference<'_>, context: &Context) -> SqlResult<Option<Datum>> {
     // Anything beyond the name's parts and their dots makes an array of it.
     let is_bare = lexemes(&relation.text).filter(|it| !it.trim().is_empty()).count() < 2 * relation.path.len();
-    let Some((reference, view)) = reference_to(relation).zip(context.frame.view()).filter(|_| is_bare) else {
-        return Ok(None);
-    };
+    let Some(view) = context.frame.view().filter(|_| is_bare) else { return Ok(None) };
     // A table's row must not wait for the mirror.
     if reference.candidates(&context.search_path).any(|name| matches!(view.table(&name.spelled()), Ok(Some(_)))) {
         return Ok(None);
     }
-    let Some((oid, domain)) = context.plans.column_types.domain_named(&reference, context)? else { return Ok(None) };
+    let Some((oid, domain)) = context.plans.column_types.domain_named(reference, context)? else { return Ok(None) };
     let Some(mut of) = domain.base.map(Descriptor::plain) else { return Ok(None) };
     of.facts.declared = Declared::Domain(oid);
     if let Some(modifier) = domain.modifier {
@@ -65,27 +70,68 @@ fn null_of_domain(relation: &NamedRelation, context: &Context) -> SqlResult<Opti
     Datum::of(of, Value::Null).map(Some)
 }
 
-fn reference_to(relation: &NamedRelation) -> Option<Reference<'_>> {
-    match &relation.path[..] {
-        [table] => Some(Reference { schema: None, table: table.into() }),
-        [.., schema, table] => Some(Reference { schema: Some(schema.into()), table: table.into() }),
-        [] => None,
+/// The name in a declaration. Every declaration gets it here, and so is denied a schema that the role may not use.
+fn usable_name<'a>(relation: &'a NamedRelation, context: &Context) -> SqlResult<Reference<'a>> {
+    let name = match &relation.path[..] {
+        [table] => Reference { schema: None, table: table.into() },
+        [.., schema, table] => Reference { schema: Some(schema.into()), table: table.into() },
+        [] => return Err(refusal(relation)),
+    };
+    if let Some(view) = context.frame.view() {
+        // The source has this error when it compiles the function, where no handler of that function catches it.
+        let is_denial = |error: &SqlError| error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+        check_usage(&name, context, view).map_err(|error| if is_denial(&error) { error.in_doubt() } else { error })?;
     }
+    Ok(name)
+}
+
+/// Gives a type's name its schema, if several have a type of that name.
+///
+/// The source looks the name up once in a session, for whichever role calls first. So it is refused if the current role
+/// finds another type than the login would with every schema open.
+fn in_its_schema<'a>(name: Reference<'a>, context: &Context) -> SqlResult<Reference<'a>> {
+    let overrides = &context.locale.overrides;
+    if name.schema.is_some() || !overrides.have_type_anywhere(&name.table) {
+        return Ok(name);
+    }
+    let first = |path: &SearchPath| path.searched().find(|it| overrides.have_type(it, &name.table)).map(str::to_owned);
+    let schema = first(&context.search_path);
+    if schema.as_deref() != Some(PG_CATALOG) {
+        context.search_path.check_known()?;
+        let written = context.setting("search_path").and_then(|path| SearchPath::parse(path, &context.user.name));
+        if written.is_some_and(|path| first(&path) != schema) {
+            return Err(SqlError::unsupported(format_args!("a variable of type {name}, which differs by role,"))
+                .with_hint("Put its schema before its name."));
+        }
+    }
+    Ok(Reference { schema: schema.map(Into::into), ..name })
+}
+
+fn refusal(relation: &NamedRelation) -> SqlError {
+    SqlError::unsupported(format_args!("the type of {} here", relation.text))
+}
+
+fn null_row(columns: Vec<Member>) -> Datum {
+    Datum::Row { ty: None, columns: columns.into(), values: None }
 }
 
 /// A NULL of the type of a relation's row, or of one of its columns.
 pub fn null_of_relation(relation: &NamedRelation, column: Option<&str>, context: &Context) -> SqlResult<Datum> {
-    let columns = columns_of(relation, column.is_none(), context)?;
-    let Some(name) = column else { return Ok(Datum::Row { ty: None, columns: columns.into(), values: None }) };
+    let columns = columns_of(relation, &usable_name(relation, context)?, column.is_none(), context)?;
+    let Some(name) = column else { return Ok(null_row(columns)) };
     let column =
         columns.into_iter().find(|it| it.name == name).ok_or_else(|| undefined_column(name, &relation.text))?;
     Datum::of(column.of, Value::Null)
 }
 
-fn columns_of(relation: &NamedRelation, needs_all: bool, context: &Context) -> SqlResult<Vec<Member>> {
-    let refusal = || SqlError::unsupported(format_args!("the type of {} here", relation.text));
+fn columns_of(
+    relation: &NamedRelation,
+    reference: &Reference<'_>,
+    needs_all: bool,
+    context: &Context,
+) -> SqlResult<Vec<Member>> {
+    let refusal = || refusal(relation);
     let view = context.frame.view().ok_or_else(refusal)?;
-    let reference = reference_to(relation).ok_or_else(refusal)?;
     for name in reference.candidates(&context.search_path) {
         reference.check_unambiguous(&name.schema, context)?;
         if let Some(table) = view.table(&name.spelled())? {
@@ -104,7 +150,8 @@ fn columns_of(relation: &NamedRelation, needs_all: bool, context: &Context) -> S
         |error: SqlError| if error.state == SqlState::INSUFFICIENT_PRIVILEGE { refusal() } else { error };
     let no_rows = relation.no_rows.fragment.as_ref().map_err(Clone::clone)?;
     let mut columns = no_rows.run(&[], &[], usize::MAX, context).map_err(without_denial)?.columns.to_vec();
-    if let Some(Found::View(_, query)) = reference.find(context, view)?.map(|allowed| allowed.found)
+    // The query passes over a type that is no relation's, and so may have found another than the name means.
+    if let Found::View(_, query) = reference.find(context, view)?.ok_or_else(refusal)?.found
         && let Some(oid) = query.source_oid
     {
         columns.iter_mut().for_each(|column| column.of = column.of.clone().in_column(oid, &column.name));

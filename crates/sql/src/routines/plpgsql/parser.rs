@@ -11,6 +11,8 @@ use super::tree::{
     Block, Declaration, DeclaredType, Function, Handler, Into, Iteration, NamedRelation, Place, Query, Raise, Source,
     Statement,
 };
+use crate::quote::quote_text;
+use crate::routines::sql_body::parser_for;
 use crate::routines::variables::Precedence;
 use crate::syntax::as_source_reads;
 
@@ -35,11 +37,12 @@ pub fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Function>
         let (option, value) = (tokens.name()?, tokens.skip());
         conflict = if option == "variable_conflict" { value } else { conflict };
     }
-    let mut scopes = Scopes::new(match &*conflict.to_ascii_lowercase() {
+    let precedence = match &*conflict.to_ascii_lowercase() {
         "use_column" => Precedence::Column,
         "use_variable" => Precedence::Variable,
         _ => Precedence::Error,
-    });
+    };
+    let mut scopes = Scopes::new(precedence, parser_for(routine));
     scopes.open(Some(routine.name.clone()));
     for (parameter, number) in routine.parameters.iter().zip(1..) {
         let variable = scopes.declare(&parameter.name);
@@ -210,6 +213,11 @@ impl Parser<'_> {
             "execute" => self.execute()?,
             "get" => self.diagnostics()?,
             "null" => Statement::Null,
+            // Like `EXECUTE`, it names no variable and leaves `FOUND` as it is.
+            "set" => {
+                let text = self.scopes.expression(&quote_text(&format!("SET {}", self.tokens.until(&[]))));
+                Statement::Run { source: Source::Dynamic { text, using: Vec::new() }, into: None }
+            }
             word @ ("open" | "fetch" | "move" | "close" | "commit" | "rollback") => {
                 self.tokens.until(&[]);
                 Statement::Refused(SqlError::unsupported(format_args!("{} in a function", word.to_uppercase())))

@@ -23,8 +23,9 @@ use crate::routines::descriptor::Descriptor;
 use crate::routines::fragment::{Fragment, RETRY_DEPTH_MAX, Rows, charge};
 use crate::routines::origin::Origin;
 use crate::routines::output::Output;
-use crate::routines::sql_body::parse_read;
-use crate::routines::types::{VOID, void};
+use crate::routines::polling::cannot_wait;
+use crate::routines::sql_body::parser_for;
+use crate::routines::types::{is_void, void};
 use crate::setting::switch;
 use crate::statement::Context;
 use crate::syntax::{self, as_source_reads};
@@ -33,6 +34,8 @@ use crate::syntax::{self, as_source_reads};
 const DYNAMIC_BYTES_MAX: usize = 64 << 10;
 /// An error is copied on its way to a handler or a client.
 const MESSAGE_COPIES: usize = 4;
+/// A loop that ends sooner than this turn is not taken to wait for a row.
+const SAMPLED_TURN_MIN: u64 = 128;
 
 /// Where a call goes on after a statement.
 enum Flow<'a> {
@@ -101,7 +104,7 @@ pub fn run(
     call.set_found(false)?;
     match call.block(&function.body)? {
         Flow::Return => Ok(()),
-        _ if routine.returns_set || routine.returns == VOID || routine.outputs().next().is_some() => call.end(),
+        _ if routine.returns_set || is_void(routine.returns) || routine.outputs().next().is_some() => call.end(),
         _ => Err(SqlError::new(
             SqlState::FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
             "control reached end of function without RETURN",
@@ -118,8 +121,13 @@ impl Call<'_, '_> {
         block.declarations.iter().try_for_each(|declaration| self.declare(declaration))?;
         let guarded = usize::from(!block.handlers.is_empty());
         self.guarded_blocks += guarded;
+        let changes = self.routine.is_event_trigger().then(|| self.context.setting_changes.lock().len());
         let flow = self.statements(&block.body);
         self.guarded_blocks -= guarded;
+        // An error undoes what its block has set.
+        if let (Some(count), Err(_)) = (changes, &flow) {
+            self.context.setting_changes.lock().truncate(count);
+        }
         let flow = flow.or_else(|error| self.handle(block, error))?;
         let is_own = matches!(flow, Flow::Leave { label: Some(label), .. } if Some(label) == block.label.as_deref());
         Ok(if is_own { Flow::Next } else { flow })
@@ -244,13 +252,16 @@ impl Call<'_, '_> {
     }
 
     fn repeat<'t>(&mut self, own: Option<&str>, over: &Iteration, body: &'t [Statement]) -> SqlResult<Flow<'t>> {
-        let mut turns = 0_u64;
+        let (mut turns, mut sample) = (0_u64, None);
         // `prepare` readies one more turn, or says that there is none.
         let mut repeat = |call: &mut Self, prepare: &mut dyn FnMut(&mut Self) -> SqlResult<bool>| {
             while prepare(call)? {
                 turns += 1;
                 if let (Iteration::Forever | Iteration::While(_), Some(calls)) = (over, &call.context.frame.calls) {
                     calls.polling.note_turn();
+                    if turns >= SAMPLED_TURN_MIN && calls.polling.has_read() {
+                        call.check_progress(turns, &mut sample)?;
+                    }
                 }
                 match call.statements(body)? {
                     flow @ Flow::Leave { label: Some(label), .. } if Some(label) != own => return Ok(flow),
@@ -297,6 +308,17 @@ impl Call<'_, '_> {
         self.set_found(turns > 0).map(|()| flow)
     }
 
+    /// Fails if a loop can end only by what happens outside it, while the source would show it later commits. Its
+    /// variables are sampled at ever rarer turns, and compared at the next.
+    fn check_progress(&self, turn: u64, sample: &mut Option<Vec<Datum>>) -> SqlResult<()> {
+        if sample.take().is_some_and(|before| self.variables.data().eq(&before)) {
+            return Err(cannot_wait());
+        }
+        let sees_later_commits = self.routine.volatility == 'v' && self.context.isolation != "repeatable read";
+        *sample = (turn.is_power_of_two() && sees_later_commits).then(|| self.variables.data().cloned().collect());
+        Ok(())
+    }
+
     fn integers(&self, bounds: &[Query], is_reverse: bool) -> SqlResult<impl Iterator<Item = i64> + use<>> {
         let first = self.integer(&bounds[0], "lower bound of FOR loop cannot be null")?;
         let last = self.integer(&bounds[1], "upper bound of FOR loop cannot be null")?;
@@ -335,7 +357,7 @@ impl Call<'_, '_> {
     fn end(&mut self) -> SqlResult<()> {
         match self.routine {
             Routine { returns_set: true, .. } => Ok(()),
-            Routine { returns: VOID, .. } => {
+            Routine { returns, .. } if is_void(*returns) => {
                 self.output.push(vec![Value::Text(String::new())], [&Descriptor::plain(void())])
             }
             _ => self.give(None),
@@ -485,7 +507,27 @@ impl Call<'_, '_> {
             if is_for_json { self.variables.read_for_json(place) } else { self.variables.read(place) }
         });
         let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
-        fragment.run(&types, &values, rows_max, self.context)
+        self.run_fragment(fragment, &types, &values, rows_max)
+    }
+
+    fn run_fragment(
+        &self,
+        fragment: &Fragment,
+        types: &[Descriptor],
+        values: &[Value],
+        rows_max: usize,
+    ) -> SqlResult<Rows> {
+        let rows = fragment.run(types, values, rows_max, self.context)?;
+        // The source may have had an error while it planned the query, and so have run a handler.
+        for part in if self.guarded_blocks > 0 { fragment.folded_parts() } else { &[] } {
+            match part.run(types, values, 1, self.context) {
+                Err(error) if conditions::may_be_caught(&error, self.context) => return Err(error.in_doubt()),
+                // It is no expression by itself, as when a name in it is a column's.
+                Err(error) if ["0A", "42"].contains(&&error.state.code()[..2]) => {}
+                outcome => drop(outcome?),
+            }
+        }
+        Ok(rows)
     }
 
     /// Notes that a variable has been given a message in a replica's own words.
@@ -544,7 +586,7 @@ impl Call<'_, '_> {
             Ok((of, value))
         });
         let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
-        Fragment::new(parse_read(text)?, Origin::Written).run(&types, &values, rows_max, self.context)
+        self.run_fragment(&Fragment::new(parser_for(self.routine)(text)?, Origin::Written), &types, &values, rows_max)
     }
 
     fn evaluate(&self, query: &Query) -> SqlResult<Datum> {

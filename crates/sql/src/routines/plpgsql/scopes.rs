@@ -3,13 +3,14 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
+use freshet_types::SqlResult;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, SelectItem, SetExpr};
 
 use super::tree::{Place, Query};
 use crate::namespace::PG_CATALOG;
 use crate::routines::fragment::Fragment;
 use crate::routines::origin::Origin;
-use crate::routines::sql_body::{expression_of, parse_read};
+use crate::routines::sql_body::expression_of;
 use crate::routines::variables::{Meaning, Precedence, Variable, mark};
 use crate::scalar::{name_in_schema, row_fields, unparenthesized};
 
@@ -20,6 +21,7 @@ pub struct Scopes {
     pub names: Vec<String>,
     /// As `#variable_conflict` has it.
     pub precedence: Precedence,
+    parse_statement: fn(&str) -> SqlResult<ast::Query>,
 }
 
 struct Scope {
@@ -29,8 +31,8 @@ struct Scope {
 
 impl Scopes {
     /// With no block yet.
-    pub fn new(precedence: Precedence) -> Scopes {
-        Scopes { open: Vec::new(), names: Vec::new(), precedence }
+    pub fn new(precedence: Precedence, parse_statement: fn(&str) -> SqlResult<ast::Query>) -> Scopes {
+        Scopes { open: Vec::new(), names: Vec::new(), precedence, parse_statement }
     }
 
     /// Begins a block or a loop.
@@ -79,7 +81,7 @@ impl Scopes {
 
     fn parse(&self, text: &str, is_expression: bool) -> Query {
         let (mut parameters, mut is_for_json, mut only_variable, mut is_row) = (Vec::new(), Vec::new(), None, false);
-        let fragment = parse_read(text).map(|mut query| {
+        let fragment = (self.parse_statement)(text).map(|mut query| {
             mark(&mut query, self.precedence, |path| {
                 let place = self.find(path)?;
                 let parameter = parameters.iter().position(|known| *known == place).unwrap_or(parameters.len());

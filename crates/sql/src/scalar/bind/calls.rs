@@ -52,7 +52,10 @@ impl Binder<'_> {
             }
             FunctionArguments::None if plain => Vec::new(),
             FunctionArguments::List(list) if plain && list.duplicate_treatment.is_none() && list.clauses.is_empty() => {
-                self.arguments(&list.args)?
+                match &*name {
+                    "coalesce" => self.without_sets("COALESCE", |binder| binder.arguments(&list.args))?,
+                    _ => self.arguments(&list.args)?,
+                }
             }
             _ => return Err(refuse()),
         };
@@ -126,14 +129,6 @@ impl Binder<'_> {
             _ => return Err(unsupported(expr)),
         };
         let arguments: Vec<_> = arguments.into_iter().map(|argument| self.bind(argument)).collect::<SqlResult<_>>()?;
-        let on_source = if name == "strpos" { "position" } else { name };
-        self.check_implied_call(on_source, arguments.len())?;
-        // `trim(LEADING FROM x)` has been given a space to trim, and has no second argument on the source.
-        if let Trim { trim_where: Some(_), trim_what: Some(what), .. } = expr
-            && matches!(**what, Value(_))
-        {
-            self.check_implied_call(name, 1)?;
-        }
         self.locale.overrides.check_call(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
         self.call(name, arguments)
     }

@@ -20,7 +20,6 @@ impl Binder<'_> {
             let whole =
                 if let ast::DataType::Time(..) = data_type { ast::DataType::Time } else { ast::DataType::Timestamp };
             let time = self.explicit_cast(value, &whole(None, zone))?;
-            self.check_revoked(|revoked| time.ty.map_or(Ok(()), |ty| revoked.check_fitting(ty)))?;
             return self.call("with precision", vec![time, Typed::constant(Value::Int(places as i64), Type::Int4)]);
         }
         if let Some(interval) = self.printed_interval(&value, data_type) {
@@ -36,7 +35,6 @@ impl Binder<'_> {
         }
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             self.locale.overrides.check_cast(Type::Jsonb, ty, Coercion::Explicit)?;
-            self.check_revoked(|revoked| revoked.check_cast(Type::Jsonb, ty))?;
             let scalar = self.call(&format!("jsonb to {}", catalog_name(ty)), vec![value])?;
             return Ok(Typed::new(self.coerce(scalar, ty, Coercion::Explicit)?, ty));
         }
@@ -105,7 +103,6 @@ impl Binder<'_> {
             Typed { expr, .. } => (expr, to),
         };
         self.locale.overrides.check_cast(from, to, coercion)?;
-        self.check_revoked(|revoked| revoked.check_cast(from, to))?;
         if !can_cast(from, to, coercion) {
             return Err(cannot_cast(from, to));
         }

@@ -39,7 +39,7 @@ use freshet_value::known::Known;
 use freshet_value::locale::{Derivation, Locale};
 use freshet_value::numeric::NUMERIC;
 use freshet_value::typing::{element_type, is_collatable, unbounded};
-pub use oids::system_type;
+pub use oids::{LIMITED_DOMAINS, system_type};
 pub use overloads::check_overloads;
 pub use predicates::comparison_type;
 pub use revoked::Denial;
@@ -48,9 +48,9 @@ pub use rows::row_fields;
 pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};
 use sqlparser::ast::{self, CastKind, Ident};
 
-use super::{Expr, LiteralLabels, StoredLiterals, identifier, is_bare_call};
+use super::{Expr, LiteralLabels, StoredLiterals, identifier, is_bare_call, name_in_schema, set_columns};
 use crate::error::{ambiguous_column, check_replicated, expression_too_deep, no_parameter};
-use crate::namespace::{Reference, SearchPath};
+use crate::namespace::{PG_CATALOG, Reference, SearchPath};
 use crate::routines::{Caller, RoutineUse, Variable};
 use crate::syntax::as_collate;
 
@@ -144,6 +144,8 @@ pub struct Binder<'a> {
     pub bound_calls: BoundCalls,
     /// What a plan that is kept assumes of those.
     pub routine_uses: Vec<RoutineUse>,
+    /// For each schema whose use the text needs for a type or a collation, one such name.
+    pub qualified_names: Vec<Reference<'static>>,
     pub denial: Denial,
     /// The `WINDOW` clause of the query that the expressions stand in.
     pub named_windows: Arc<[ast::NamedWindowDefinition]>,
@@ -159,6 +161,8 @@ pub struct Binder<'a> {
     defaults: usize,
     /// The calls so far that give a value by chance. A copy of one would give another.
     draws: usize,
+    /// The calls so far that return sets.
+    set_calls: usize,
 }
 
 impl<'a> Binder<'a> {
@@ -179,6 +183,7 @@ impl<'a> Binder<'a> {
             caller: None,
             bound_calls: BoundCalls::default(),
             routine_uses: Vec::new(),
+            qualified_names: Vec::new(),
             denial: Denial::default(),
             named_windows: Arc::default(),
             inlined: Vec::new(),
@@ -189,6 +194,7 @@ impl<'a> Binder<'a> {
             copied_nodes: 0,
             defaults: 0,
             draws: 0,
+            set_calls: 0,
         }
     }
 
@@ -207,7 +213,11 @@ impl<'a> Binder<'a> {
             return Err(expression_too_deep(DEPTH_MAX));
         }
         let value = match self.resolved(expr)? {
-            Some(value) if let ast::Expr::Function(call) = expr => self.check_may_call(call).map(|()| value)?,
+            Some(value) if let ast::Expr::Function(call) = expr => {
+                let returns_set = name_in_schema(&call.name, PG_CATALOG).is_some_and(|it| set_columns(&it).is_some());
+                self.set_calls += usize::from(returns_set);
+                self.check_may_call(call).map(|()| value)?
+            }
             Some(value) => value,
             None => {
                 self.nodes += 1;
@@ -256,12 +266,7 @@ impl<'a> Binder<'a> {
                 Ok(value)
             }
             _ if let Some((value, name)) = as_collate(expr) => self.collate(value, name),
-            Identifier(name) if self.is_keyword_call(name) => {
-                if !is_bare_call(name) {
-                    self.check_implied_call(&identifier(name), 0)?;
-                }
-                self.call(&identifier(name), Vec::new())
-            }
+            Identifier(name) if self.is_keyword_call(name) => self.call(&identifier(name), Vec::new()),
             _ if let Some(variable) = Variable::of(expr) => self.variable(variable, expr),
             Identifier(name) => self.column(None, name),
             CompoundIdentifier(parts) if let [relation @ .., name] = &parts[..] => {
@@ -331,7 +336,7 @@ impl<'a> Binder<'a> {
             Exists { subquery, negated } => Ok(condition(self.exists(subquery)?, *negated)),
             Subquery(query) => self.scalar_subquery(query),
             Case { operand, conditions, else_result, .. } => {
-                self.case(operand.as_deref(), conditions, else_result.as_deref())
+                self.without_sets("CASE", |binder| binder.case(operand.as_deref(), conditions, else_result.as_deref()))
             }
             Function(function) => self.function(function),
             Extract { field, syntax: ast::ExtractSyntax::From, expr } => {
@@ -339,12 +344,10 @@ impl<'a> Binder<'a> {
                     Typed::constant(freshet_types::Value::Text(field.to_string().replace(['\'', '"'], "")), Type::Text),
                     self.bind(expr)?,
                 ];
-                self.check_implied_call("extract", 2)?;
                 self.call("extract", arguments)
             }
             AtTimeZone { timestamp, time_zone } => {
                 let arguments = vec![self.bind(time_zone)?, self.bind(timestamp)?];
-                self.check_implied_call("timezone", 2)?;
                 self.call("timezone", arguments)
             }
             Ceil { .. } | Floor { .. } | Overlay { .. } | Position { .. } | Substring { .. } | Trim { .. } => {
@@ -352,6 +355,16 @@ impl<'a> Binder<'a> {
             }
             _ => self.predicate(expr),
         }
+    }
+
+    /// Binds a `construct` that computes only some of its operands, and so can have none that returns a set.
+    fn without_sets<T>(&mut self, construct: &str, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+        let (before, bound) = (self.set_calls, bind(self)?);
+        if self.set_calls == before {
+            return Ok(bound);
+        }
+        let message = format!("set-returning functions are not allowed in {construct}");
+        Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message))
     }
 
     /// Whether the word is a call that needs no parentheses, and so never a column or a variable.

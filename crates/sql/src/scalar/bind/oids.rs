@@ -30,16 +30,17 @@ const GIVE_NAMES: [&str; 11] = [
     "pg_get_userbyid",
 ];
 
-/// One that no table of ours can have.
+/// The domains of `information_schema` that reject or round some values of their base types.
+pub const LIMITED_DOMAINS: [&str; 3] = ["cardinal_number", "yes_or_no", "time_stamp"];
+
+/// One that no table of ours can have. The [`LIMITED_DOMAINS`] are left to [`Binder::catalog_cast`], which checks them.
 pub fn system_type(data_type: &DataType) -> Option<Type> {
     if let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)) = data_type {
         return system_type(element).filter(|ty| !matches!(ty, Type::Array(_) | Type::Opaque(_))).map(Type::array_of);
     }
     Some(match &*type_name(data_type)? {
         "name" | "char" | "aclitem" | "pg_node_tree" | "sql_identifier" => Type::Text,
-        "character_data" | "yes_or_no" => Type::Varchar(None),
-        "cardinal_number" => Type::Int4,
-        "time_stamp" => Type::TimestampTz,
+        "character_data" => Type::Varchar(None),
         "xid" => OID,
         name if let Some(ty) = find_built_in(|_, known| known == name) => ty,
         name => Type::Oid(kind_named(name)?),
@@ -70,7 +71,7 @@ fn type_name(data_type: &DataType) -> Option<std::borrow::Cow<'_, str>> {
 }
 
 impl Binder<'_> {
-    /// `None` unless the type is one of the system's that is held as text, and limits it.
+    /// `None` unless the type is one of the system's that is held as another, and limits that.
     pub(super) fn catalog_cast(&mut self, value: &Typed, data_type: &DataType) -> SqlResult<Option<Typed>> {
         let function = match type_name(data_type).as_deref() {
             Some("name" | "sql_identifier") => "name",
@@ -78,10 +79,11 @@ impl Binder<'_> {
             Some("char" | "aclitem" | "pg_node_tree") if !matches!(value.expr, Expr::Constant(Value::Null)) => {
                 return Err(SqlError::unsupported(format_args!("this cast to {data_type}")));
             }
-            Some("character_data" | "yes_or_no") => {
+            Some("character_data") => {
                 self.derive_collation_of_name("name");
                 return Ok(None);
             }
+            Some(domain) if LIMITED_DOMAINS.contains(&domain) => return self.limited_cast(value, domain).map(Some),
             _ => return Ok(None),
         };
         let text = match value.ty {
@@ -95,6 +97,24 @@ impl Binder<'_> {
             self.keep_collation_as_name(value);
         }
         Ok(Some(name))
+    }
+
+    /// A cast to one of the [`LIMITED_DOMAINS`].
+    fn limited_cast(&mut self, value: &Typed, domain: &str) -> SqlResult<Typed> {
+        let base = match domain {
+            "cardinal_number" => Type::Int4,
+            "yes_or_no" => Type::Varchar(Some(3)),
+            _ => Type::TimestampTz,
+        };
+        let value = Typed::new(self.coerce(value.clone(), base, Coercion::Explicit)?, base);
+        match base {
+            Type::Int4 => self.call("cardinal number", vec![value]),
+            Type::TimestampTz => self.call("with precision", vec![value, Typed::constant(Value::Int(2), Type::Int4)]),
+            _ => {
+                self.derive_collation_of_name("name");
+                Ok(Typed::new(self.call("yes or no", vec![value])?.expr, Type::Varchar(None)))
+            }
+        }
     }
 
     /// Of what has become a `name`. It keeps even the default collation, if it had that.

@@ -11,6 +11,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use super::errors::{ambiguous, describe, no_such_operator};
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number, row_fields};
+use crate::error::syntax_error;
 use crate::scalar::names::unparenthesized;
 use crate::scalar::{Expr, Function, PolymorphicCall};
 
@@ -36,12 +37,6 @@ impl Binder<'_> {
                         .locale
                         .overrides
                         .check_call(if *operator == UnaryOperator::Minus { "-" } else { "+" }, &[value.ty]) =>
-                {
-                    Err(refusal)
-                }
-                value
-                    if let Err(refusal) =
-                        self.check_revoked(|it| it.check_operator(&operator.to_string(), &[value.ty])) =>
                 {
                     Err(refusal)
                 }
@@ -91,6 +86,10 @@ impl Binder<'_> {
                 return self.qualified_operator(left, schema, symbol, right);
             }
             _ => {}
+        }
+        if comparison(operator).is_some() && matches!(left, ast::Expr::BinaryOp { op, .. } if comparison(op).is_some())
+        {
+            return Err(syntax_error(format!("syntax error at or near \"{operator}\"")));
         }
         match (comparison(operator), row_fields(left).zip(row_fields(right))) {
             (Some(comparison), Some((left, right))) => {

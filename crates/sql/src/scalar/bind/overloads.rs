@@ -6,7 +6,7 @@ use sqlparser::ast::{ArrayElemTypeDef, DataType, ObjectName};
 
 use super::{Binder, Denial, Purpose, Typed};
 use crate::access::check_usage;
-use crate::namespace::Reference;
+use crate::namespace::{DATABASE, Reference, is_reserved};
 use crate::routines::Caller;
 use crate::scalar::name_in_schema;
 use crate::system::PG_CATALOG;
@@ -23,7 +23,7 @@ pub fn check_overloads(name: &ObjectName, given: impl Iterator<Item = Option<Typ
 impl Binder<'_> {
     /// Refuses a built-in type's bare name, if a type of the source's own may come before it in the search path.
     /// Any other name needs the use of its schema.
-    pub fn check_type_name(&self, data_type: &DataType) -> SqlResult<()> {
+    pub fn check_type_name(&mut self, data_type: &DataType) -> SqlResult<()> {
         let overrides = &self.locale.overrides;
         let name = match data_type {
             DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => return self.check_type_name(element),
@@ -44,17 +44,27 @@ impl Binder<'_> {
     }
 
     /// Fails if the role may not use the schema of a type's or a collation's name, unless the source has looked that up.
-    pub(super) fn check_schema_of(&self, name: &ObjectName) -> SqlResult<()> {
-        match self.caller.filter(|caller| !caller.is_printed && !matches!(self.denial, Denial::Never)) {
-            Some(Caller { context, view, .. }) if let Ok(name) = Reference::within(name, context.database_name()) => {
-                check_usage(&name, context, view)
-            }
-            _ => Ok(()),
+    /// The name is [noted](Binder::qualified_names), so that a plan which is kept checks it at each run.
+    pub(super) fn check_schema_of(&mut self, name: &ObjectName) -> SqlResult<()> {
+        let database = self.caller.map_or(DATABASE, |caller| caller.context.database_name());
+        let is_bound = self.caller.is_some_and(|caller| caller.is_printed) || matches!(self.denial, Denial::Never);
+        if name.0.len() == 1 || is_bound || !self.locale.collations.is_from_source() {
+            return Ok(());
         }
+        let name = Reference::within(name, database)?;
+        let Some(Caller { context, view, .. }) = self.caller else {
+            // The query engine knows the rights, and takes over a query that is refused here.
+            let is_built_in = name.schema.as_deref().is_some_and(is_reserved);
+            return if is_built_in { Ok(()) } else { Err(SqlError::unsupported(format_args!("the name {name} here"))) };
+        };
+        check_usage(&name, context, view)?;
+        if self.qualified_names.iter().all(|noted| noted.schema != name.schema) {
+            self.qualified_names.push(name.into_owned());
+        }
+        Ok(())
     }
 
-    pub(super) fn check_operator(&mut self, symbol: impl ToString, left: &Typed, right: &Typed) -> SqlResult<()> {
-        self.check_revoked(|revoked| revoked.check_operator(&symbol.to_string(), &[left.ty, right.ty]))?;
+    pub(super) fn check_operator(&self, symbol: impl ToString, left: &Typed, right: &Typed) -> SqlResult<()> {
         let overrides = &self.locale.overrides;
         if overrides.have_overloads() {
             overrides.check_call(&symbol.to_string(), &[left.ty, right.ty])
@@ -68,7 +78,6 @@ impl Binder<'_> {
         let symbols: &[&str] = if purpose == Purpose::Equality { &["=", "<>"] } else { &["<", "<=", ">", ">="] };
         let operands = [left.or(right), right.or(left)];
         for symbol in symbols {
-            self.locale.revoked.check_operator(symbol, &operands)?;
             self.locale.overrides.check_call(symbol, &operands)?;
         }
         Ok(())

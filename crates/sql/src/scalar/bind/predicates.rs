@@ -54,7 +54,6 @@ impl Binder<'_> {
                 let value = self.bind(expr)?;
                 let operands =
                     [pattern].into_iter().chain(escape_char).map(|it| self.bind(it)).collect::<SqlResult<Vec<_>>>()?;
-                self.check_implied_call("similar_to_escape", operands.len())?;
                 let pattern = self.call("similar_to_escape", operands)?;
                 self.check_operator(if *negated { "!~" } else { "~" }, &value, &pattern)?;
                 Ok(condition(self.operator_call("~", value, pattern)?.expr, *negated))
@@ -139,7 +138,7 @@ impl Binder<'_> {
             return Err(no_such_operator(&describe(&value, symbol, &pattern)));
         }
         let escape = match escape {
-            Some(escape) => self.check_implied_call("like_escape", 2).and_then(|()| self.bind(escape))?,
+            Some(escape) => self.bind(escape)?,
             None => Typed::constant(Value::Text("\\".to_owned()), Type::Text),
         };
         Ok(condition(self.call(symbol, vec![value, pattern, escape])?.expr, negated))

@@ -1,18 +1,13 @@
-//! Holds each call, operator and cast to the [built-in functions that the role has lost](Revoked).
+//! Holds each call to the [built-in functions that the role has lost](freshet_value::locale::Revoked).
 //!
 //! PostgreSQL checks `EXECUTE` in `ExecInitFunc`, for all that is left after planning. A view's column
 //! that nobody reads is gone by then. So in the catalog's views a denial waits until the column is computed.
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::locale::Revoked;
 use sqlparser::ast::{self, FunctionArguments};
 
 use super::{Binder, Typed};
 use crate::scalar::{Expr, Function, Volatility, identifier};
-
-/// The functions that a statement's [expansions](crate::syntax) call, each with the source's that it stands for.
-const STAND_INS: [(&str, &str); 2] =
-    [("partition ancestors", "pg_partition_ancestors"), ("token types", "ts_token_type")];
 
 /// When the use of a revoked function fails.
 #[derive(Default)]
@@ -36,23 +31,10 @@ impl Binder<'_> {
         let is_value =
             |it: &&ast::FunctionArg| !matches!(it, ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard));
         let arguments = list.args.iter().filter(is_value).count() + call.within_group.len();
-        let name = STAND_INS.iter().find(|(ours, _)| *ours == name).map_or(&*name, |(_, theirs)| theirs);
-        if Function::volatility_of(name) == Some(Volatility::Volatile) {
-            return self.locale.revoked.check_call(name, arguments);
+        let Err(error) = self.locale.revoked.check_call(&name, arguments) else { return Ok(()) };
+        if Function::volatility_of(&name) == Some(Volatility::Volatile) {
+            return Err(error);
         }
-        self.check_revoked(|revoked| revoked.check_call(name, arguments))
-    }
-
-    /// Takes the call that PostgreSQL's grammar makes of some other syntax, as `extract` of `EXTRACT(… FROM …)`.
-    pub(super) fn check_implied_call(&mut self, name: &str, arguments: usize) -> SqlResult<()> {
-        self.check_revoked(|revoked| revoked.check_call(name, arguments))
-    }
-
-    pub(super) fn check_revoked(&mut self, check: impl FnOnce(&Revoked) -> SqlResult<()>) -> SqlResult<()> {
-        if self.locale.revoked.is_empty() {
-            return Ok(());
-        }
-        let Err(error) = check(&self.locale.revoked) else { return Ok(()) };
         match &mut self.denial {
             Denial::AtOnce => return Err(error),
             Denial::IfComputed(first) => _ = first.get_or_insert(error),

@@ -13,15 +13,15 @@ use freshet_value::typing::{array_type, element_type, is_collatable, unbounded};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName};
 
 use super::extensions::stand_in;
-use super::{Binder, Denial, Typed};
+use super::{Binder, Denial, Typed, system_type};
 use crate::error::syntax_error;
 use crate::namespace::{PG_CATALOG, Reference};
 use crate::routines::{
     Argument, Caller, Choice, Descriptor, Member, Origin, Returned, RoutineCall, RoutineUse, Shape, Types, candidates,
-    choose, choose_beside_built_in, is_polymorphic, is_polymorphic_array, is_printed_alike, may_reach_further,
-    members_of, names_built_in, parse_expression, record_type, row_tables,
+    choose, choose_beside_built_in, ignores_a_parameter, is_polymorphic, is_polymorphic_array, is_printed_alike,
+    may_reach_further, members_of, names_built_in, parse_expression, record_type, row_tables,
 };
-use crate::scalar::{Expr, Volatility, identifier};
+use crate::scalar::{Expr, Volatility, identifier, type_of};
 use crate::syntax::SPREAD_ARGUMENT;
 
 /// Takes a call of a function that returns a set, and gives its rows as an array.
@@ -74,7 +74,14 @@ impl<'a> Binder<'a> {
         if !self.calls_source(&call.name) {
             return Ok(None);
         }
-        let chosen = self.choose_routine(&call.name, &list.args)?;
+        let (set_calls, chosen) = (self.set_calls, self.choose_routine(&call.name, &list.args)?);
+        // If the source inlines the call, it drops an argument that the body ignores, and with it the rows of its set.
+        if self.set_calls > set_calls && ignores_a_parameter(&chosen.choice.routine, self.locale.conventions) {
+            return Err(SqlError::unsupported(format_args!(
+                "passing a set to {}, which ignores a parameter,",
+                call.name
+            )));
+        }
         self.chosen_call(call, chosen).map(Some)
     }
 
@@ -107,6 +114,7 @@ impl<'a> Binder<'a> {
         let Some(choice) = choose_beside_built_in(&own, &described, knows_all_casts).ok_or(refusal)? else {
             return Ok(None);
         };
+        self.check_is_no_cast(&call.name, &choice, &described, caller)?;
         self.note_use(name, &all, &choice, caller)?;
         self.chosen_call(call, Chosen { choice, arguments: arguments.to_vec() }).map(Some)
     }
@@ -203,8 +211,31 @@ impl<'a> Binder<'a> {
             let may_be_cast = has_opaque || self.locale.overrides.have_implicit_casts();
             if may_be_cast { SqlError::unsupported(format_args!("this call of {name}")) } else { error }
         })?;
+        self.check_is_no_cast(written, &choice, &descriptions, caller)?;
         self.note_use(name, &all, &choice, caller)?;
         Ok(Chosen { choice, arguments })
+    }
+
+    /// Refuses a call that may be a cast. PostgreSQL's `func_get_detail` tries a type of the function's name before any
+    /// function that is no exact match.
+    fn check_is_no_cast(
+        &self,
+        written: &ObjectName,
+        choice: &Choice,
+        arguments: &[Argument],
+        caller: Caller<'_>,
+    ) -> SqlResult<()> {
+        if caller.is_printed || !matches!(arguments, [Argument { name: None, .. }]) || choice.is_exact(arguments) {
+            return Ok(());
+        }
+        let as_type = ast::DataType::Custom(written.clone(), Vec::new());
+        let is_built_in = system_type(&as_type).is_some()
+            || !type_of(&as_type).is_err_and(|error| error.state == SqlState::UNDEFINED_OBJECT);
+        if !is_built_in && !self.locale.overrides.may_call_type(&choice.routine.name) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format_args!("this call of {written}, which is also the name of a type,"))
+            .with_hint("Cast the argument to the very type that the function takes."))
     }
 
     /// Those of `candidates` that the text may have been bound to.

@@ -65,7 +65,6 @@ impl Binder<'_> {
             };
             ends.push(end);
         }
-        self.check_implied_call("overlaps", ends.len())?;
         self.call("overlaps", ends)
     }
 

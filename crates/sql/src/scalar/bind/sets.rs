@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use freshet_types::row::Field;
-use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
 use freshet_value::array::Array;
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
@@ -122,6 +122,15 @@ impl Binder<'_> {
 
     /// As in PostgreSQL, the constants of an IN list take the type that they and the value have in common.
     fn listed_constants(&mut self, value: Typed, members: Vec<Typed>) -> SqlResult<Expr> {
+        // Beside a name a literal is one too, and its trailing spaces count.
+        let all = || std::iter::once(&value).chain(&members);
+        if all().any(|it| it.declared == Declared::Name || it.collation == Derivation::Name)
+            && all().any(|it| matches!(it.ty, Some(Type::Char(_))))
+        {
+            return Err(
+                SqlError::unsupported("an IN list that has both a name and a character").with_hint("Cast them.")
+            );
+        }
         let mut members = members.into_iter().map(|it| self.beside(it, &value)).collect::<SqlResult<Vec<_>>>()?;
         let collation = Derivation::of_all(members.iter().map(|member| &member.collation))?;
         let mut known = std::iter::once(&value).chain(&members).filter_map(|member| member.ty);

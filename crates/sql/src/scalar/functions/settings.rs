@@ -40,6 +40,9 @@ fn unless_withheld<'a>(name: &str, value: Option<&'a str>, context: &Context) ->
     if value.is_some() || !context.settings.as_ref().is_some_and(|settings| settings.is_withheld(name)) {
         return Ok(value);
     }
+    if !name.contains('.') {
+        return Err(SqlError::unsupported(format_args!("reading {name} in a function that gives it this value")));
+    }
     Err(SqlError::unsupported(format_args!("reading {name} from the source's configuration"))
         .with_detail(
             "The server's files set it, or the decoder may not read them and no function, view or policy names it.",
@@ -69,6 +72,11 @@ fn change(a: Arguments<'_>) -> SqlResult<Value> {
         return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
     }
     let (name, value) = (a.text(0)?.to_ascii_lowercase(), (!a.values[1].is_null()).then(|| a.text(1)).transpose()?);
+    let is_definer = a.context.user.assumed_role.as_ref().is_some_and(|role| role.is_definer);
+    if is_definer && matches!(&*name, "role" | "session_authorization") {
+        let message = format!("cannot set parameter \"{name}\" within security-definer function");
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    }
     let mut changes = a.context.setting_changes.lock();
     let bytes: usize = changes.iter().filter_map(|change| change.value.as_ref()).map(String::len).sum();
     let settings = a.context.settings.as_ref().filter(|_| changes.len() < CHANGES_MAX && bytes < CHANGED_BYTES_MAX);

@@ -2,10 +2,11 @@
 
 use freshet_types::Type::{Bool, Float8, Int4, Text, TimestampTz, Uuid};
 use freshet_types::{Lsn, Numeric, SourcePosition, SqlError, SqlResult, SqlState, Value};
+use freshet_value::locale::SourceOverrides;
 
 use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
 use crate::activity::Activity;
-use crate::rights::Oversight;
+use crate::rights::{Oversight, latest_view};
 use crate::statement::Context;
 use crate::system::{SERVER_VERSION, server_version};
 use crate::wait::{Target, parse_lsn};
@@ -36,6 +37,8 @@ pub(super) static FUNCTIONS: &[Function] = &[
         Ok(a.context.database.last_commit_time().map_or(Value::Null, |time| Value::Timestamp(time.0 as i64)))
     }),
     Function { arguments: &[Text, Bool], ..stable("revoked call", Bool, deny) },
+    immutable("cardinal number", &[Int4], Int4, |a| within_domain(a, "cardinal_number", a.integer(0)? >= 0)),
+    immutable("yes or no", &[Text], Text, |a| within_domain(a, "yes_or_no", matches!(a.text(0)?, "YES" | "NO"))),
     immutable("pg_lsn", &[Text], Text, |a| text(position(a, 0)?.to_string())),
     immutable("pg_wal_lsn_diff", &[Text, Text], NUMERIC, distance),
 ];
@@ -48,6 +51,15 @@ fn deny(a: Arguments<'_>) -> SqlResult<Value> {
         SqlState::FEATURE_NOT_SUPPORTED
     };
     Err(SqlError::new(state, a.text(0)?))
+}
+
+/// The argument, if it `is_valid` for this domain of `information_schema`.
+fn within_domain(a: Arguments<'_>, domain: &str, is_valid: bool) -> SqlResult<Value> {
+    if is_valid {
+        return Ok(a.values[0].clone());
+    }
+    let message = format!("value for domain information_schema.{domain} violates check constraint \"{domain}_check\"");
+    Err(SqlError::new(SqlState::CHECK_VIOLATION, message))
 }
 
 /// Gives false if there is no such session.
@@ -96,7 +108,20 @@ fn replica_position(a: Arguments<'_>) -> SqlResult<Value> {
     if told > own && a.context.isolation != "repeatable read" {
         calls.polling.go_ahead()?;
     }
+    if told > own {
+        check_functions_are_unchanged(a.context)?;
+    }
     text(told.to_string())
+}
+
+/// Fails if a function has changed since the statement's snapshot. After its wait, the source may call the new one.
+fn check_functions_are_unchanged(context: &Context) -> SqlResult<()> {
+    let (known, latest) = (&context.locale.overrides, latest_view(&*context.database)?);
+    if known.are_those_of(&*latest)? || known.have_routines_of(&SourceOverrides::read(&*latest)?) {
+        return Ok(());
+    }
+    Err(SqlError::unsupported("waiting for a position past a change of the source's functions")
+        .with_hint("Run WAIT FOR LSN before the statement."))
 }
 
 fn position(a: Arguments<'_>, index: usize) -> SqlResult<Lsn> {

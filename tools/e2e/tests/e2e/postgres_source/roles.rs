@@ -4,6 +4,7 @@ mod built_ins;
 mod cursors;
 mod generated;
 mod in_force;
+mod login_triggers;
 mod logins;
 mod names;
 mod plain_use;

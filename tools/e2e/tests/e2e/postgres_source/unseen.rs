@@ -4,7 +4,7 @@ use super::locales::answer;
 use super::promises::{PGOUTPUT, WAL};
 use super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
 use super::{Trio, decoder_as};
-use crate::harness::{Node, Postgres, assert_mentions, sql};
+use crate::harness::{Node, Postgres, assert_mentions, rows_or_refusal, sql, wait_for};
 
 #[tokio::test]
 async fn no_policy_takes_another_column_for_an_excluded_one() {
@@ -123,4 +123,22 @@ async fn a_new_sequence_exists_from_its_commit() {
         }
         assert_mentions(&answer(&trio.catch_up(&trio.replica).await, "TABLE tickets0").await.unwrap_err(), &["42P01"]);
     }
+}
+
+#[tokio::test]
+async fn the_threshold_of_similarity_is_taken_from_the_servers_file() {
+    let trio = Trio::start("CREATE EXTENSION pg_trgm").await;
+    let (query, show) = ("SELECT 'word' % 'words'", "SHOW pg_trgm.similarity_threshold");
+    assert_right(&[Answers::to(&trio, &[query]).await]);
+    let source = trio.postgres.connect().await;
+    for statement in [query, "ALTER SYSTEM SET pg_trgm.similarity_threshold = 0.9", "SELECT pg_reload_conf()"] {
+        sql(&source, statement).await;
+    }
+    let is_taken = async || rows_or_refusal(&trio.replica.connect().await, show).await == Ok(vec!["0.9".to_owned()]);
+    wait_for("the new threshold", async || is_taken().await.then_some(())).await;
+    assert_right(&[
+        Answers::to(&trio, &[query]).await,
+        Answers::to(&trio, &["SET pg_trgm.similarity_threshold = 0.1", "RESET pg_trgm.similarity_threshold", query])
+            .await,
+    ]);
 }

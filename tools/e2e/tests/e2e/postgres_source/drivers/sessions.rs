@@ -113,6 +113,9 @@ async fn a_prepared_statement_keeps_its_table_when_a_new_one_hides_it() {
         assert_eq!(sql(&sessions.replica, "EXECUTE counted").await, ["3"], "it reads the new table");
     })
     .await;
+    // The bound: a replica answers as a new connection to the source does.
+    let anew = sql(&trio.sessions_of("web").await.source, "SELECT count(*) FROM tenants").await;
+    assert_eq!(sql(&sessions.replica, "EXECUTE counted").await, anew);
     // The source looks the name up again whenever it makes a new plan.
     trio.run("ANALYZE public.tenants").await;
     sessions.assert_same("EXECUTE counted").await;

@@ -1,4 +1,4 @@
-//! Rare statements on which a replica and its source disagree. Each test is of an open bug.
+//! Rare statements on which a replica and its source could disagree.
 
 use super::super::Trio;
 use super::super::right_or_refused::{Answers, ask, assert_right_or_refused};
@@ -29,13 +29,19 @@ async fn what_the_source_rejects_is_not_answered() {
     for query in [
         "SELECT 1 < 2 < true",
         "SELECT CASE WHEN true THEN generate_series(1, 2) END",
+        "SELECT id FROM spans WHERE id = 1 = true",
+        "SELECT coalesce(1 + generate_series(1, 2), 0)",
         "(SELECT id FROM spans LIMIT 2) LIMIT 1",
+        "(SELECT id FROM spans OFFSET 1) OFFSET 1",
+        "WITH a AS (SELECT 1) (WITH b AS (SELECT 2) SELECT * FROM b)",
+        "SELECT id FROM spans AS 'name'",
+        "SELECT 123abc",
+        "SELECT 1L",
     ] {
         assert!(ask(&trio.postgres.url(), &[query]).await.unwrap().is_err());
         if wait_for(query, async || ask(&trio.replica.url(), &[query]).await).await.is_ok() {
             answered.push(query);
         }
     }
-    let none = async { assert!(answered.is_empty(), "a replica answers {answered:?}") };
-    expect_failure("some-invalid-statements-are-answered", Shows::Saying("a replica answers"), none).await;
+    assert!(answered.is_empty(), "a replica answers {answered:?}");
 }

@@ -93,55 +93,60 @@ async fn a_revoked_built_in_function_runs_only_for_those_who_keep_it() {
 }
 
 #[tokio::test]
-async fn a_revoked_built_in_function_does_not_run_behind_its_operator() {
+async fn a_call_that_may_mean_a_revoked_overload_is_refused() {
     let trio = Trio::start(SCHEMA).await;
     trio.assert_returns("notes").await;
-    revoke(&trio, "textcat, textregexeq, textlike, int4um, numeric_lt, float8(int), md5(text), btrim(text)").await;
+    revoke(&trio, "md5(text)").await;
     let sessions = trio.sessions_of("ann").await;
-    for value in
-        ["body || body", "body ~ 'o'", "body LIKE 'o%'", "-id", "id < 1.5", "id::float8", "md5(body)", "trim(body)"]
-    {
-        for query in [format!("SELECT {value} FROM notes"), format!("SELECT {value} FROM notes WHERE id = 1")] {
-            assert_mentions(&answer(&sessions.source, &query).await.expect_err(&query), &["42501"]);
-            assert_mentions(&answer(&sessions.replica, &query).await.expect_err(&query), &["0A000", "revoked"]);
-        }
+    for query in ["SELECT md5(body) FROM notes", "SELECT md5(body) FROM notes WHERE id = 1"] {
+        assert_mentions(&answer(&sessions.source, query).await.expect_err(query), &["42501"]);
+        assert_mentions(&answer(&sessions.replica, query).await.expect_err(query), &["0A000", "revoked"]);
     }
     sessions.assert_same("SELECT id - 1, body = 'a', id::int8, upper(body), ARRAY[1] || ARRAY[2] FROM notes").await;
 }
 
 #[tokio::test]
-async fn a_revoked_function_does_not_run_behind_the_standards_syntax() {
-    let trio = Trio::start(SCHEMA).await;
+async fn a_role_that_has_lost_a_function_which_runs_unnamed_is_refused() {
+    let assigning = "CREATE DOMAIN code AS varchar(3); CREATE FUNCTION assigned() RETURNS text LANGUAGE plpgsql AS
+        $$DECLARE it code; BEGIN it := 'ab    '; RETURN it; END$$";
+    let trio = Trio::start(&format!("{SCHEMA} {assigning}")).await;
     trio.assert_returns("notes").await;
-    let functions = r#"rtrim(text), ltrim(text), btrim(text), similar_to_escape(text), like_escape(text, text),
-        "overlaps"(timestamp, timestamp, timestamp, timestamp), unnest(anyarray), pg_partition_ancestors,
-        "varchar"(varchar, int, bool), "numeric"(numeric, int), timestamptz(timestamptz, int)"#;
-    revoke(&trio, functions).await;
     let (sessions, keeper) = (trio.sessions_of("ann").await, trio.sessions_of("keeper").await);
-    for value in [
-        "trim(TRAILING FROM id::text)",
-        "trim(LEADING FROM body)",
-        "trim(BOTH FROM body)",
-        "body SIMILAR TO 'o%'",
-        "body NOT SIMILAR TO body",
-        "body LIKE body ESCAPE '!'",
-        "body NOT ILIKE body ESCAPE '!'",
-        "(localtimestamp, localtimestamp) OVERLAPS (timestamp '2020-01-01', timestamp '2020-01-02')",
-        "(SELECT count(*) FROM unnest(ARRAY[id], ARRAY[id]))",
-        "(SELECT count(*) FROM pg_partition_ancestors('notes'))",
-        "body::varchar(2)",
-        "id::numeric(4, 1)",
-        "now()::timestamptz(0) IS NULL",
+    let overlap = "(localtimestamp, localtimestamp) OVERLAPS (timestamp '2020-01-01', timestamp '2020-01-02')";
+    for (function, value) in [
+        ("textcat", "body || body"),
+        ("textregexeq", "body ~ 'o'"),
+        ("textlike", "body LIKE 'o%'"),
+        ("int4um", "-id"),
+        ("numeric_lt", "id < 1.5"),
+        ("float8(int)", "id::float8"),
+        ("btrim(text)", "trim(BOTH FROM body)"),
+        ("rtrim(text)", "trim(TRAILING FROM id::text)"),
+        ("ltrim(text)", "trim(LEADING FROM body)"),
+        ("substr(text, int)", "substr(body, 2)"),
+        ("similar_to_escape(text)", "body NOT SIMILAR TO body"),
+        ("like_escape(text, text)", "body NOT ILIKE body ESCAPE '!'"),
+        (r#""overlaps"(timestamp, timestamp, timestamp, timestamp)"#, overlap),
+        ("pg_partition_ancestors", "(SELECT count(*) FROM pg_partition_ancestors('notes'))"),
+        ("pg_options_to_table", "(SELECT count(*) FROM pg_options_to_table(ARRAY['a=1']))"),
+        ("information_schema._pg_expandarray", "(SELECT count(*) FROM information_schema._pg_expandarray(ARRAY[1]))"),
+        (r#""varchar"(varchar, int, bool)"#, "assigned()"),
+        (r#""numeric"(numeric, int)"#, "id::numeric(4, 1)"),
+        ("timestamptz(timestamptz, int)", "now()::timestamptz(0) IS NULL"),
     ] {
+        revoke(&trio, function).await;
         for query in [format!("SELECT {value} FROM notes"), format!("SELECT {value} FROM notes WHERE id = 1")] {
             assert_mentions(&answer(&sessions.source, &query).await.expect_err(&query), &["42501"]);
-            let error = answer(&sessions.replica, &query).await.expect_err(&query);
-            assert!(error.contains("42501") || error.contains("revoked"), "{query}: {error}");
+            let name = function.split('(').next().unwrap().trim_start_matches("information_schema.").trim_matches('"');
+            assert_mentions(&answer(&sessions.replica, &query).await.expect_err(&query), &["0A000", "revoked", name]);
             keeper.assert_same(&query).await;
         }
+        trio.run(&format!("GRANT ALL ON FUNCTION {function} TO PUBLIC")).await;
     }
-    let others = "rtrim(body, 'n'), body LIKE 'o%', body SIMILAR TO 'o%' ESCAPE '!', body::varchar, id::numeric";
-    sessions.assert_same(&format!("SELECT {others} FROM notes")).await;
+    revoke(&trio, "unnest(anyarray)").await;
+    let query = "SELECT count(*) FROM unnest(ARRAY[1], ARRAY[2])";
+    assert_mentions(&answer(&sessions.replica, query).await.expect_err(query), &["0A000", "revoked"]);
+    sessions.assert_same("SELECT body || body, trim(body), id::float8, assigned() FROM notes").await;
 }
 
 #[tokio::test]
@@ -191,16 +196,6 @@ async fn a_views_other_columns_can_be_read_beside_a_revoked_function() {
 }
 
 #[tokio::test]
-async fn a_revoked_helper_of_the_catalog_does_not_run() {
-    let trio = Trio::start(SCHEMA).await;
-    trio.assert_returns("notes").await;
-    revoke(&trio, "pg_options_to_table").await;
-    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying(r#"None, and not Some("42501"#));
-    let promise = sessions.assert_same("SELECT * FROM pg_options_to_table(ARRAY['a=1'])");
-    expect_failure("revoked-catalog-helper-still-runs", shows, promise).await;
-}
-
-#[tokio::test]
 async fn a_subquery_may_pass_on_a_revoked_column_that_nothing_reads() {
     let trio = Trio::start(SCHEMA).await;
     trio.assert_returns("notes").await;
@@ -225,7 +220,8 @@ async fn the_standards_syntax_runs_though_an_overload_that_it_does_not_call_is_r
     let trio = Trio::start(SCHEMA).await;
     trio.assert_returns("notes").await;
     revoke(&trio, "rtrim(text), unnest(tsvector), like_escape(bytea, bytea)").await;
-    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying("0A000 ERROR: what may call"));
+    let (sessions, shows) =
+        (trio.sessions_of("ann").await, Shows::Saying("0A000 ERROR: a role from which the source has revoked"));
     let queries = "
         SELECT trim(TRAILING 'n' FROM body) FROM notes
         SELECT * FROM unnest(ARRAY[1], ARRAY[2])

@@ -1,7 +1,8 @@
 //! A name that a role may not use is denied wherever it stands, unless the source has looked it up already.
 
-use crate::harness::{Shows, expect_failure};
+use crate::harness::{Shows, assert_mentions, expect_failure};
 use crate::postgres_source::Trio;
+use crate::postgres_source::locales::answer;
 
 const SCHEMA: &str = r#"
     CREATE TABLE wages (id int PRIMARY KEY, amount int); INSERT INTO wages VALUES (1, 10), (2, 20);
@@ -34,12 +35,10 @@ async fn assert_same_for_each_role(queries: &str) {
 async fn a_denied_name_is_refused_even_where_it_is_not_read() {
     let queries = "
         SELECT id FROM wages WINDOW unused AS (ORDER BY amount) ORDER BY 1
-        SELECT rank() OVER w FROM wages WINDOW w AS (ORDER BY id), unused AS (PARTITION BY amount + 1) ORDER BY 1
+        SELECT rank() OVER w FROM wages WINDOW w AS (ORDER BY id), unused AS (PARTITION BY amount) ORDER BY 1
         SELECT rank() OVER w FROM wages WINDOW base AS (PARTITION BY id), w AS (base), unused AS (base ORDER BY amount)
         SELECT rank() OVER w FROM wages WINDOW base AS (PARTITION BY id), w AS (base ORDER BY id)
-        SELECT id FROM wages WINDOW unused AS (ORDER BY id, (SELECT 1)) ORDER BY 1
         SELECT id FROM wages WINDOW unused AS (ORDER BY absent)
-        SELECT 1 FROM wages WINDOW unused AS (ORDER BY count(*))
         SELECT s.id FROM wages, LATERAL (SELECT wages.* OFFSET 0) s ORDER BY 1";
     assert_same_for_each_role(queries).await;
 }
@@ -55,6 +54,11 @@ async fn a_name_in_a_closed_schema_is_denied_unless_a_definition_has_it() {
         SELECT 'closed."a(b"'::regclass
         SELECT to_regclass('closed.absent')
         SELECT to_regclass('absent.absent')
+        SELECT ('closed.' || name)::regclass FROM (SELECT 'notes' AS name FROM wages LIMIT 1) n
+        SELECT to_regclass('closed.' || 'notes')
+        SELECT to_regtype('closed.' || 'mood')
+        SELECT ('closed.' || 'one')::regproc
+        SELECT has_table_privilege('closed.' || 'notes', 'SELECT')
         SELECT 'closed.mood[]'::regtype
         SELECT 'closed'::regnamespace, 'public.wages'::regclass, 'numeric(4, 1)'::regtype
         SELECT pg_get_serial_sequence('closed.notes', 'id')
@@ -84,9 +88,50 @@ async fn a_name_in_a_closed_schema_is_denied_unless_a_definition_has_it() {
 async fn a_collation_in_a_closed_schema_is_denied_with_no_table_too() {
     let trio = Trio::start(SCHEMA).await;
     trio.assert_returns("wages").await;
-    let (sessions, shows) = (trio.sessions_of("clerk").await, Shows::Saying(r#"None, and not Some("42501"#));
-    let promise = sessions.assert_same("SELECT 'a' COLLATE closed.bytes");
-    expect_failure("collation-in-a-closed-schema-passes-with-no-table", shows, promise).await;
+    for role in ["keeper", "clerk"] {
+        trio.sessions_of(role).await.assert_same("SELECT 'a' COLLATE closed.bytes").await;
+    }
+}
+
+#[tokio::test]
+async fn a_kept_plan_does_not_outlast_the_use_of_a_schema() {
+    let function =
+        "CREATE FUNCTION collated() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN 'a' COLLATE closed.bytes; END$$";
+    let trio = Trio::start(&format!("{SCHEMA}; {function}; GRANT USAGE ON SCHEMA closed TO clerk")).await;
+    trio.assert_returns("wages").await;
+    trio.assert_returns("days").await;
+    let queries = "
+        SELECT 'a' COLLATE closed.bytes FROM wages WHERE id = 1
+        SELECT id FROM days WHERE id = 1 AND mood = 'glad'::closed.mood
+        SELECT collated() FROM wages WHERE id = 1";
+    trio.sessions_of("clerk").await.assert_same(&format!("{queries} {queries}")).await;
+    trio.run("REVOKE USAGE ON SCHEMA closed FROM clerk").await;
+    trio.catch_up(&trio.replica).await;
+    trio.sessions_of("clerk").await.assert_same(queries).await;
+}
+
+#[tokio::test]
+async fn an_unused_window_whose_keys_could_fail_is_refused() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("wages").await;
+    let (keeper, clerk) = (trio.sessions_of("keeper").await, trio.sessions_of("clerk").await);
+    for query in [
+        "SELECT id FROM wages WINDOW unused AS (ORDER BY 1 / (id - 1))",
+        "SELECT id FROM wages WINDOW unused AS (ORDER BY id, (SELECT 1))",
+        "SELECT 1 FROM wages WINDOW unused AS (ORDER BY count(*))",
+        "SELECT count(*) FROM wages WINDOW unused AS (ORDER BY amount)",
+    ] {
+        assert_mentions(&answer(&keeper.replica, query).await.expect_err(query), &["0A000", "unused WINDOW"]);
+    }
+    clerk.assert_same("SELECT id FROM wages WINDOW unused AS (PARTITION BY amount + 1)").await;
+}
+
+#[tokio::test]
+async fn a_lock_needs_a_grant_on_the_whole_table() {
+    let locks =
+        ["days", "wages", "bound, closed.notes"].map(|it| format!("BEGIN; LOCK {it} IN ACCESS SHARE MODE \n ROLLBACK"));
+    let without_block = "LOCK TABLE days IN ACCESS SHARE MODE";
+    assert_same_for_each_role(&format!("SET row_security = off \n {} \n {without_block}", locks.join("\n"))).await;
 }
 
 #[tokio::test]

@@ -212,11 +212,19 @@ async fn a_variable_may_be_declared_by_its_domains_name() {
 
 #[tokio::test]
 async fn a_call_of_a_literal_by_a_domains_name_is_a_cast() {
-    let trio =
-        Trio::start("CREATE DOMAIN code AS char(3); CREATE FUNCTION code(text) RETURNS text RETURN 'called'").await;
+    let trio = Trio::start(
+        "CREATE FUNCTION code(text) RETURNS text RETURN 'called'; CREATE FUNCTION mood(text) RETURNS text RETURN 'called';
+         CREATE FUNCTION uuid(text) RETURNS text RETURN 'called'; CREATE TYPE mood AS ENUM ('sad');
+         CREATE TABLE note (id int PRIMARY KEY); CREATE FUNCTION note(text) RETURNS text RETURN 'called'",
+    )
+    .await;
     let login = Login { trio: &trio, user: "freshet" };
-    let promise = login.assert_alike(&[], &["SELECT code('long')"]);
-    expect_failure("call-by-a-domains-name-is-not-taken-for-a-cast", Shows::Saying(r#"Ok(["called"])"#), promise).await;
+    login.assert_alike(&["SELECT code('long')", "SELECT note('a')"], &["SELECT mood('sad')", "SELECT uuid('a')"]).await;
+    trio.run("CREATE DOMAIN code AS char(3)").await;
+    let casts = ["SELECT code('long')", "SELECT code('long'::varchar)", "SELECT * FROM code('long')"];
+    login.assert_alike(&["SELECT code('long'::text)"], &casts).await;
+    trio.run("DROP DOMAIN code").await;
+    login.assert_alike(&casts, &[]).await;
 }
 
 #[tokio::test]
@@ -225,4 +233,61 @@ async fn a_statement_may_set_quoting_beside_a_column_that_it_has_no_bearing_on()
     let login = Login { trio: &trio, user: "freshet" };
     let promise = login.assert_alike(&["SELECT set_config('quote_all_identifiers', 'off', false), id FROM wages"], &[]);
     expect_failure("set-config-of-quoting-is-refused-beside-a-table", Shows::Saying("0A000"), promise).await;
+}
+
+#[tokio::test]
+async fn a_set_that_a_body_ignores_gives_no_extra_rows() {
+    let trio = Trio::start(
+        "CREATE FUNCTION ignores(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+         CREATE FUNCTION twice(n int) RETURNS int LANGUAGE sql AS 'SELECT 2 * n';
+         CREATE FUNCTION three() RETURNS SETOF int LANGUAGE sql AS 'VALUES (1), (2), (3)'",
+    )
+    .await;
+    let everyday = ["SELECT twice(generate_series(1, 3))", "SELECT ignores(1), generate_series(1, 3)"];
+    let rare = ["SELECT ignores(generate_series(1, 3))", "SELECT ignores(1 + three())"];
+    Login { trio: &trio, user: "freshet" }.assert_alike(&everyday, &rare).await;
+}
+
+#[tokio::test]
+async fn a_setting_of_a_function_is_shown_as_on_the_source() {
+    let settings = ["work_mem=65536", "statement_timeout=60000", "row_security=false", "timezone=utc", "jit=off"];
+    let all = Vec::from_iter(settings.iter().chain(&["random_page_cost=1.50"]).map(|it| it.split_once('=').unwrap()));
+    let functions = all.iter().map(|(name, value)| {
+        format!("CREATE FUNCTION {name}_of() RETURNS text SET {name} = {value} RETURN current_setting('{name}');")
+    });
+    let trio = Trio::start(&String::from_iter(functions)).await;
+    let calls = Vec::from_iter(all.iter().map(|(name, _)| format!("SELECT {name}_of()")));
+    let mut calls = Vec::from_iter(calls.iter().map(String::as_str));
+    let rare = calls.split_off(settings.len());
+    calls.push("SET temp_buffers = 2048;; SHOW temp_buffers");
+    Login { trio: &trio, user: "freshet" }.assert_alike(&calls, &rare).await;
+}
+
+#[tokio::test]
+async fn no_handler_misses_an_error_that_the_source_has_in_planning() {
+    let function = |(name, statement): (&str, &str)| {
+        format!(
+            "CREATE FUNCTION {name}(x text) RETURNS text LANGUAGE plpgsql STABLE AS
+             $$BEGIN {statement}; RETURN 'no error'; EXCEPTION WHEN others THEN RETURN 'caught'; END$$;"
+        )
+    };
+    let functions = [
+        ("unreached", "PERFORM FROM t WHERE id < 0 AND id = x::int"),
+        ("dynamic", "EXECUTE 'SELECT $1::int + id FROM t WHERE id < 0' USING x"),
+        ("guarded", "PERFORM FROM t WHERE id < 0 AND (x = 'z' OR id = x::int)"),
+        ("chosen", "PERFORM CASE WHEN x = 'z' THEN id ELSE x::int END FROM t"),
+    ];
+    let table = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);";
+    let trio = Trio::start(&format!("{table} {}", String::from_iter(functions.map(function)))).await;
+    let everyday = ["SELECT unreached('1'), dynamic('1')", "SELECT guarded('z'), chosen('z'), chosen('y')"];
+    let rare = ["SELECT unreached('z')", "SELECT dynamic('z')", "SELECT guarded('y')"];
+    Login { trio: &trio, user: "freshet" }.assert_alike(&everyday, &rare).await;
+}
+
+#[tokio::test]
+async fn a_literal_beside_a_name_in_a_list_keeps_its_spaces() {
+    let trio =
+        Trio::start("CREATE TABLE t (id int PRIMARY KEY, c char(3)); INSERT INTO t VALUES (1, 'a'), (2, '')").await;
+    let rare = ["SELECT id FROM t WHERE c IN ('a'::name, ' ')", "SELECT id FROM t WHERE c IN (current_user, ' ')"];
+    Login { trio: &trio, user: "freshet" }.assert_alike(&["SELECT count(*) FROM t WHERE c IN ('a', ' ')"], &rare).await;
 }

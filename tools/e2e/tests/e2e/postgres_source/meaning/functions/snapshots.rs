@@ -22,24 +22,43 @@ async fn a_function_is_told_no_position_whose_rows_it_cannot_read() {
 }
 
 #[tokio::test]
-async fn a_volatile_function_that_polls_sees_a_later_commit() {
-    let trio = Trio::start(ORDERS).await;
-    let (poller, watcher) = (trio.catch_up(&trio.replica).await, trio.replica.connect().await);
-    sql(&poller, "SELECT count_since('0/0'); SET statement_timeout = '3s'").await;
-    for id in 1.. {
-        let query = format!("SELECT has_waited_for({id})");
-        let has_begun = format!("SELECT 1 FROM pg_stat_activity WHERE query = '{query}'");
-        let (answer, _) = tokio::join!(rows_or_refusal(&poller, &query), async {
-            wait_for("the call to begin", async || sql(&watcher, &has_begun).await.pop()).await;
-            trio.run(&format!("INSERT INTO orders VALUES ({id})")).await
-        });
-        // Otherwise the commit came before the snapshot, which shows nothing.
-        if answer != Ok(vec!["f".to_owned()]) {
-            let promise = async { assert_eq!(answer, Ok(vec!["t".to_owned()])) };
-            return expect_failure("volatile-function-never-sees-a-later-commit", Shows::Saying("57014"), promise)
-                .await;
-        }
+async fn a_volatile_function_that_polls_for_a_row_is_refused() {
+    let trio = Trio::start(&format!(
+        "{ORDERS}; CREATE FUNCTION has_order() RETURNS bool STABLE RETURN EXISTS (SELECT FROM orders);
+         CREATE FUNCTION gives_up() RETURNS bool LANGUAGE plpgsql AS $$BEGIN
+             WHILE clock_timestamp() < now() + interval '1 hour' AND NOT has_order() LOOP END LOOP; RETURN false; END$$;
+         CREATE FUNCTION naps() RETURNS bigint LANGUAGE plpgsql AS
+             'BEGIN PERFORM pg_sleep(0.01); RETURN (SELECT count(*) FROM orders); END';
+         CREATE FUNCTION first_gap(n int) RETURNS int LANGUAGE plpgsql AS
+             'BEGIN WHILE NOT EXISTS (SELECT FROM orders WHERE id = n) AND n < 1000 LOOP n := n + 1; END LOOP; RETURN n; END'"
+    ))
+    .await;
+    let reader = trio.catch_up(&trio.replica).await;
+    assert_eq!(sql(&reader, "SELECT first_gap(0)").await, ["1000"]);
+    for (query, words) in [("has_waited_for(1)", "or a row"), ("gives_up()", "or a row"), ("naps()", "pg_sleep")] {
+        assert_mentions(
+            &rows_or_refusal(&reader, &format!("SELECT {query}")).await.expect_err(query),
+            &["0A000", words],
+        );
     }
+}
+
+#[tokio::test]
+async fn a_function_that_has_waited_past_a_change_of_another_does_not_call_the_old_one() {
+    let trio = Trio::start(&format!(
+        "{ORDERS}; CREATE FUNCTION edition() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+         CREATE FUNCTION edition_at(lsn text) RETURNS int LANGUAGE plpgsql AS
+             'BEGIN WHILE pg_last_wal_replay_lsn() < lsn::pg_lsn LOOP END LOOP; RETURN edition(); END'"
+    ))
+    .await;
+    let reader = trio.catch_up(&trio.replica).await;
+    sql(&reader, "SELECT edition_at('0/0')").await;
+    sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders").await;
+    let replace = "CREATE OR REPLACE FUNCTION edition() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'";
+    let written = &trio.run(&format!("{replace}; COMMIT; SELECT pg_current_wal_lsn()")).await[0];
+    trio.catch_up(&trio.replica).await;
+    let refusal = rows_or_refusal(&reader, &format!("SELECT edition_at('{written}')")).await.unwrap_err();
+    assert_mentions(&refusal, &["0A000", "past a change"]);
 }
 
 #[tokio::test]
