@@ -36,10 +36,10 @@ fn parse_in_trigger(text: &str) -> SqlResult<ast::Query> {
             let value = value.as_deref().map_or("NULL".to_owned(), quote_text);
             parse_in_trigger(&format!("SELECT pg_catalog.set_config({}, {value}, {local})", quote_text(&name)))
         }
-        Command::Data(statement)
-            if let ast::Statement::Query(query) = &*statement
-                && syntax::only_reads(&statement)
-                && syntax::changes_per_row(&statement) > 0 =>
+        Command::Data(ref statement)
+            if let ast::Statement::Query(query) = &**statement
+                && syntax::only_reads(statement)
+                && syntax::changes_per_row(statement) > 0 =>
         {
             Ok(ast::Query::clone(query))
         }
