@@ -22,10 +22,11 @@ pub fn is_restricted(context: &Context) -> bool {
 /// The error without any value that it may quote.
 pub fn without_values(error: SqlError) -> SqlError {
     let code = error.state.code();
-    // These name only a setting, and are how an application learns that no tenant has been set.
-    let is_unset = error.message.starts_with("unrecognized configuration parameter")
-        || error.message.ends_with("from the source's configuration is not supported");
-    let may_quote = QUOTING_CLASSES.contains(&&code[..2]) && !WITHOUT_VALUES.contains(&code) && !is_unset;
+    // These name only a setting. They are how an application learns that no tenant has been set, or why it cannot log in.
+    let is_of_setting = error.message.starts_with("unrecognized configuration parameter")
+        || error.message.ends_with("from the source's configuration is not supported")
+        || error.message.starts_with("a login trigger that goes on");
+    let may_quote = QUOTING_CLASSES.contains(&&code[..2]) && !WITHOUT_VALUES.contains(&code) && !is_of_setting;
     if error.cause == ErrorCause::Raised || !may_quote {
         return error;
     }

@@ -23,9 +23,10 @@ pub async fn run_login_trigger(function: &str, txn: &mut dyn Transaction, contex
     // A run by row may be given up and begun again, and would then meet its own changes.
     let mut context = Context { allows_nested_loops: false, ..context.clone() };
     context.user.is_logging_in = true;
-    let name_the_trigger = |error: SqlError| match error.detail {
-        Some(_) => error,
-        None => error.with_detail(format!("The source runs {function}() at each login, and so does a replica.")),
+    let name_the_trigger = |error: SqlError| {
+        let cause = error.detail.as_deref().unwrap_or_default();
+        let detail = format!("The source runs {function}() at each login, and so does a replica. {cause}");
+        error.with_detail(detail.trim_end())
     };
     super::run(&statement, txn, &context, &mut Discard).await.map(drop).map_err(name_the_trigger)
 }
