@@ -169,6 +169,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [349](349-holding-an-answer-back.md) Holding an answer back until its first plan cannot fail
 - [350](350-operators-that-spill.md) Operators that spill, and one hash table for all partitions
 - [420](420-a-third-plan.md) A third plan, and three differences that stay
+- [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
 
 ## Memory
 
@@ -279,6 +280,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [333](333-rights-in-commit-order.md) 333: Rights travel in the stream
 - [334](334-row-security.md) 334: Row security
 - [335](335-the-sources-passwords.md) 335: The source's passwords
+- [490](490-login-triggers.md) Login triggers
+- [491](491-revoked-functions-and-closed-schemas.md) Revoked functions and closed schemas
 
 ## Operation
 

@@ -121,9 +121,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A cast to an array of `name` or `"char"` was one to `text[]`](array-of-names-is-not-cut.md)
 - **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
 - Fixed: [An array of text that met an array of names kept the database's collation](array-of-text-beside-names-keeps-its-collation.md)
-- **Open:** [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
+- Fixed: [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bare-lsn-of-another-running-history-passes.md)
-- **Open:** [A call of a quoted literal runs a function, where the source casts to a domain of that name](call-by-a-domains-name-is-not-taken-for-a-cast.md)
+- Fixed: [A call of a quoted literal runs a function, where the source casts to a domain of that name](call-by-a-domains-name-is-not-taken-for-a-cast.md)
 - Fixed: [`CASE` guarded nothing in a join with no equality](case-in-a-join-guards-nothing.md)
 - Fixed: [A CASE with a dozen branches of subqueries was refused](case-of-a-dozen-subqueries-is-refused.md)
 - Fixed: [A short-lived cast could leave the count of index entries as it was](cast-hides-in-the-count-of-entries.md)
@@ -135,7 +135,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - Fixed: [`source check` passed sources that the decoder cannot follow](check-passes-what-cannot-start.md)
 - Fixed: [A restore that also set the clock back could hide the loss of a commit that had a replication origin](clock-set-back-hides-a-restore.md)
-- **Open:** [A query with no table may name a collation in a closed schema](collation-in-a-closed-schema-passes-with-no-table.md)
+- Fixed: [A query with no table may name a collation in a closed schema](collation-in-a-closed-schema-passes-with-no-table.md)
 - Fixed: [An outer column that only a subquery's subquery used was overlooked](column-in-a-subquery-of-a-subquery-is-missed.md)
 - Fixed: [A computed column of a view failed for a row that a join drops](column-of-a-view-fails-for-a-row-that-is-dropped.md)
 - Fixed: [`FETCH`, `EXECUTE` and `SHOW ALL` ignored their portal's row limit](commands-ignore-a-row-limit.md)
@@ -187,6 +187,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [As a fresh copy ended, a replica said that its tables did not exist](fresh-copy-is-ready-before-it-shows.md)
 - Fixed: [A decoder or a replica with a full disk took no notice of a restore](full-disk-hides-a-restore.md)
 - Fixed: [A decoder with a full disk took no notice of a restore if its source was a standby](full-disk-hides-a-restore-of-a-standby.md)
+- Fixed: [A function that had waited past `CREATE OR REPLACE` called the old body](function-calls-an-old-body-after-its-wait.md)
 - Fixed: [A function did not cut a `name` or a `"char"`](function-does-not-cut-a-name-or-a-char.md)
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
@@ -200,11 +201,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
+- Fixed: [A handler did not run for an error that the source has in planning](handler-misses-an-error-of-planning.md)
 - Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](handler-that-only-logs-the-message-is-refused.md)
+- Fixed: [A function that ignores a set-returning argument gave three rows for one](ignored-set-argument-gives-extra-rows.md)
 - Fixed: [A setting that a function in an index had changed spoiled the copied values](index-function-changes-copied-values.md)
 - Fixed: [An index on an expression with 0 served one with -0](index-is-taken-for-an-expression-with-minus-zero.md)
 - Fixed: [An index on a function was built in UTC](index-on-a-function-is-built-in-utc.md)
-- **Open:** [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
+- Fixed: [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [An inlined `BETWEEN` drew its argument twice](inlined-between-draws-its-argument-twice.md)
 - Fixed: [An ISO interval differed by a microsecond](iso-interval-is-rounded-otherwise.md)
@@ -226,7 +229,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A leading `set_config` reached an aggregate too early](leading-set-config-reaches-an-aggregate-too-early.md)
 - Fixed: [A deposed leader answered stale reads if its `--election-timeout` was longer than the others'](lease-outlasts-the-others-timeout.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](limited-cancel-query-is-refused.md)
+- Fixed: [`char(3) IN ('a'::name, ' ')` gave a row too many](list-of-a-name-and-a-character-gives-an-extra-row.md)
 - Fixed: [A literal beside an array of a domain was not rounded](literal-beside-an-array-of-a-domain.md)
+- Fixed: [`LOCK TABLE` needed no grant](lock-table-needs-no-grant.md)
 - Fixed: [A setting in a login's options kept its backslashes](login-options-keep-their-backslashes.md)
 - Fixed: [A lone `OUT` parameter of a row type was its first field](lone-out-parameter-of-a-row-type-is-its-first-field.md)
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
@@ -314,7 +319,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A returned row was printed in the function's time zone](returned-row-is-printed-in-the-functions-time-zone.md)
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
-- **Open:** [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
+- Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
 - **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
 - **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
@@ -343,13 +348,14 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`set_config` of a subquery was refused beside `LIMIT 1`](set-config-of-a-subquery-with-limit-is-refused.md)
 - **Open:** [`set_config` of `quote_all_identifiers` is refused beside any column](set-config-of-quoting-is-refused-beside-a-table.md)
 - Fixed: [A setting in the server's files passed for unset](setting-in-unread-files-passes-for-unset.md)
+- Fixed: [`current_setting` gave a function's `SET` clause as it was written](setting-of-a-function-is-shown-as-written.md)
 - Fixed: [A short answer had no second plan if a join's condition was more than equalities](short-answer-of-some-joins-has-no-second-plan.md)
 - Fixed: [Behind a standby, a cast whose transaction was open during a reading could come and go unseen](short-lived-cast-unseen-on-a-standby.md)
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](short-lived-type-can-go-unseen.md)
 - Fixed: [`id>-1` was refused](sign-after-an-operator-is-refused.md)
 - Fixed: [Replicas apply the policies of a table from single-user mode, which the source ignores](single-user-tables-policy-is-applied-only-by-replicas.md)
 - Fixed: [Eighteen rare forms gave another answer than the source's](small-differences.md)
-- **Open:** [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)
+- Fixed: [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)
 - Fixed: [A literal that its arm of a `UNION` sorts by took the other arm's type](sorted-literal-takes-the-other-arms-type.md)
 - Fixed: [A sorted `RETURN QUERY` lost the rows before a caught error](sorted-return-query-loses-rows-before-a-caught-error.md)
 - Fixed: [The source's own `==`, `count` and `date` were taken for built-in ones](source-definitions-go-unnoticed.md)
@@ -373,6 +379,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A subquery with `UNION` or `*` lost its column's name, so `ORDER BY` took another column](subquery-loses-its-columns-name.md)
 - Fixed: [A write's subquery took an inner table for the written row's column of the same name](subquery-takes-a-table-for-the-rows-column.md)
 - Fixed: [After its machine was suspended, an old leader or a replica answered stale reads](suspended-machine-answers-stale.md)
+- Fixed: [`pg_trgm.similarity_threshold` was not taken from the server's file](threshold-of-similarity-in-the-servers-file-is-not-taken.md)
 - Fixed: [`avg` and `date_trunc` of a time were `42883`](time-is-not-taken-for-an-interval.md)
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](timeline-hides-a-restore.md)
 - Fixed: [`to_json` ignored an enum's own cast](to-json-ignores-an-enums-own-cast.md)
@@ -396,17 +403,18 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view's unread column needs the right to its function](unread-column-with-a-revoked-function-closes-its-view.md)
 - Fixed: [An unrelated migration aborted a report on a view](unrelated-migration-aborts-a-report-on-a-view.md)
 - **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
+- Fixed: [An unused window's keys were never computed](unused-windows-keys-are-not-computed.md)
 - Fixed: [An upgrade from 0.1.0 changed a view's meaning](upgrade-changes-a-views-meaning.md)
 - Fixed: [After an upgrade from 0.1.0, a view read a new system view in place of the user's table](upgrade-hides-a-table-behind-a-new-system-view.md)
 - Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](upgrade-turns-a-view-to-a-new-system-table.md)
 - Fixed: [A `USING` column of intervals did not count as its left table's column](using-column-of-intervals-is-not-its-left-column.md)
-- **Open:** [A variable's domain is looked up again after `SET ROLE`](variable-changes-its-domain-at-set-role.md)
+- Fixed: [A variable's domain is looked up again after `SET ROLE`](variable-changes-its-domain-at-set-role.md)
 - Fixed: [A variable ignored its domain's constraints](variable-ignores-its-domains-constraints.md)
 - Fixed: [A variable kept its domain's old constraints](variable-keeps-a-domains-old-constraints.md)
 - Fixed: [A variable lost its type's collation](variable-loses-its-types-collation.md)
 - Fixed: [A variable that is declared by a domain's name is refused](variable-of-a-checked-domain-is-refused.md)
 - Fixed: [A variable of a checked domain over `citext` was refused](variable-of-a-citext-domain-is-refused.md)
-- **Open:** [A variable may take its type from a table in a closed schema](variable-takes-its-type-from-a-closed-schema.md)
+- Fixed: [A variable may take its type from a table in a closed schema](variable-takes-its-type-from-a-closed-schema.md)
 - Fixed: [`verify` said that a replica agreed, having read another node](verify-compares-another-node.md)
 - Fixed: [`verify` condemned sound replicas once the table that a `regclass` names was renamed](verify-condemns-a-sound-replica.md)
 - Fixed: [A view kept the text that it had while two names were swapped](view-keeps-the-text-of-a-passing-name.md)
@@ -414,7 +422,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view renamed the keys of its JSON](view-renames-the-keys-of-its-json.md)
 - Fixed: [A view's function in `FROM` failed for rows that a report filters out](view-runs-its-lateral-for-rows-that-are-filtered-out.md)
 - Fixed: [A view with a column like `sales_2024` was refused](view-with-a-numbered-column-is-refused.md)
-- **Open:** [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](volatile-function-never-sees-a-later-commit.md)
+- Fixed: [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](volatile-function-never-sees-a-later-commit.md)
 - Fixed: [`voters remove` of a voter's other name succeeded, and removed nothing](voters-remove-by-another-name.md)
 - Fixed: [`WAIT FOR LSN` succeeded on a history that a restore had left](wait-for-lsn-across-a-fork.md)
 - Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](wait-for-lsn-between-two-restores.md)
@@ -475,6 +483,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A load that was read with a later schema put an excluded column's values in spools](load-is-read-with-a-later-schema.md)
 - Fixed: [A locked-out role could log in while the reading of roles hung](locked-out-role-logs-in-while-one-connection-hangs.md)
 - Fixed: [A locked-out role went on logging in while the source had no free connection](locked-out-role-logs-in-while-the-source-is-full.md)
+- Fixed: [A login trigger was skipped, so a tenant saw other rows and a suspended account got in](login-trigger-is-silently-skipped.md)
 - Fixed: [The look at what planning would run misses casts and negators](look-at-planned-code-misses-casts.md)
 - Fixed: [A decoder that lost its disk sent a column that was being kept off](lost-decoder-disk-forgets-a-kept-off-column.md)
 - Fixed: [A mistyped list of columns excluded nothing](mistyped-column-list-excludes-nothing.md)

@@ -8,7 +8,7 @@
 - **Cause:** Replicas looked only for a call by name in a text.
 - **Fix:** The decoder also lists the operators and casts of each revoked function, with their types, for [the check at
   binding](revoked-set-config-still-changes-the-tenant.md). Whatever may mean one is `0A000`.
-- **Test:** `a_revoked_built_in_function_does_not_run_behind_its_operator`, in
+- **Test:** `a_role_that_has_lost_a_function_which_runs_unnamed_is_refused`, in
   [postgres_source/roles/built_ins.rs](../../tools/e2e/tests/e2e/postgres_source/roles/built_ins.rs).
 - **Cost:** An operator is also refused for operands that merely convert to the revoked one's. A built-in function that calls
   another is not looked into.

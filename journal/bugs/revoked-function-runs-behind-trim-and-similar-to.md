@@ -11,5 +11,5 @@
   and `ts_token_type`, which replicas rewrite.
 - **What is left:** `pg_options_to_table` and three helpers of `information_schema` are rewritten into plain SQL before any check, so revoking those has no
   effect. They read nothing but their arguments.
-- **Test:** `a_revoked_function_does_not_run_behind_the_standards_syntax`.
+- **Test:** `a_role_that_has_lost_a_function_which_runs_unnamed_is_refused`.
 - **Cost:** With only one `rtrim` revoked, `trim(TRAILING 'x' FROM y)` and the form without `'x'` are both refused.

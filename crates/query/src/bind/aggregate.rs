@@ -99,6 +99,7 @@ impl Binder<'_> {
             return self.grouping(&positional(&list.args)?).map(Some);
         }
         if !call.within_group.is_empty() {
+            refuse(!list.clauses.is_empty() || list.duplicate_treatment.is_some(), "this call with WITHIN GROUP")?;
             return self.within_group(&name, call, &positional(&list.args)?).map(Some);
         }
         if !is_aggregate && !window::FUNCTIONS.contains(&&*name) {

@@ -109,7 +109,11 @@ impl Binder<'_> {
         if matches!(name, "rank" | "percent_rank" | "cume_dist") {
             first.push(flag(sort.nulls_first));
         }
+        let aggregates = self.scope().aggregates.len();
         let result = self.apply_with(&format!("ordered {name}"), first, direct)?;
+        if self.scope().aggregates.len() > aggregates {
+            return Err(misplaced(IN_AGGREGATE));
+        }
 
         // Binding that has settled the types. If it is now replaced, nothing reads the array, and the optimiser drops it.
         let Expr::ScalarFunction(of_array) = &result.expr else { return Ok(result) };

@@ -31,6 +31,7 @@ mod places;
 mod policies;
 mod postpone;
 mod query;
+mod recursion;
 mod relation;
 mod routines;
 mod rows;

@@ -20,6 +20,7 @@ use super::effects::{check_acts_for_all, cut, hold, hold_all, may_guard};
 use super::failures::has_effects;
 use super::limits::QUERY_DEPTH;
 use super::order::named_output;
+use super::recursion::check_recursion;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, outer_columns_within};
 use super::set::{common_collation, keeps_columns};
@@ -185,6 +186,7 @@ impl Binder<'_> {
         }
 
         let name = identifier(&cte.alias.name);
+        check_recursion(&name, left, right)?;
         let start = self.body(left)?.aliased(Some(&cte.alias))?;
         let work_name = self.attribute(&name, Type::Bool).id.name;
         let field = |column: &Attribute| Field::new(&column.id.name, data_type(column.ty), true);

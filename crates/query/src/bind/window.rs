@@ -1,5 +1,7 @@
 //! OVER clauses, and the functions that exist only over a window.
 
+use std::collections::BTreeSet;
+
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, row_number};
@@ -135,8 +137,12 @@ impl Binder<'_> {
     /// Binds the keys of each `WINDOW` that no call has used. Their names must exist and be granted all the same.
     /// PostgreSQL computes the keys too, and they may fail. So only plain columns of rows that are not grouped will do.
     pub fn check_unused_windows(&mut self, select: &ast::Select) -> SqlResult<()> {
-        let (mut has_key, mut has_computed_key) = (false, false);
+        let (mut names, mut has_key, mut has_computed_key) = (BTreeSet::new(), false, false);
         for ast::NamedWindowDefinition(name, definition) in select.named_window.iter().rev() {
+            if !names.insert(identifier(name)) {
+                let message = format!("window \"{}\" is already defined", identifier(name));
+                return Err(SqlError::new(SqlState::WINDOWING_ERROR, message));
+            }
             let NamedWindowExpr::WindowSpec(spec) = definition else { continue };
             if self.scope().used_windows.contains(&identifier(name)) {
                 self.scope().used_windows.extend(spec.window_name.as_ref().map(identifier));

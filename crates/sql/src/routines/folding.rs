@@ -11,11 +11,11 @@
 
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{self, BinaryOperator, Expr, SelectItem, SetExpr, Visit, Visitor};
+use sqlparser::ast::{self, BinaryOperator, Expr, SelectItem, SetExpr, Visitor};
 
 use super::variables::parameter_of;
 use crate::scalar::{Function, Volatility, name_in_schema};
-use crate::syntax::parse_query;
+use crate::syntax::{parse_query, walk};
 use crate::system::PG_CATALOG;
 
 /// A query for each such part of `query`, with the same parameters.
@@ -100,8 +100,8 @@ impl Finder {
     }
 
     /// Visits the expressions of `node` that lie within `depth` others.
-    fn visit_children(&mut self, node: &impl Visit, depth: usize) {
-        let _ = node.visit(&mut Children { finder: self, wanted_depth: depth, depth: 0 });
+    fn visit_children(&mut self, node: &impl walk::Tree, depth: usize) {
+        let _ = walk::visit(node, &mut Children { finder: self, wanted_depth: depth, depth: 0 });
     }
 }
 
@@ -142,5 +142,5 @@ fn is_constant(expr: &Expr) -> bool {
 
 fn has_any(expr: &Expr, is_wanted: impl Fn(&Expr) -> bool) -> bool {
     let find = |part: &Expr| if is_wanted(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    ast::visit_expressions(expr, find).is_break()
+    walk::visit_expressions(expr, find).is_break()
 }

@@ -130,7 +130,7 @@ pub fn ignores_a_parameter(routine: &Routine, conventions: Conventions) -> bool 
             Some(named) if named == parameter => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
         };
-        ast::visit_expressions(&body, find).is_break()
+        syntax::walk::visit_expressions(&body, find).is_break()
     };
     !(0..routine.inputs().count()).all(is_named)
 }

@@ -1,7 +1,7 @@
 //! Arrays: building one, its elements, its size, and searching it.
 
 use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::cast::Coercion;
+use freshet_value::cast::{Coercion, can_cast};
 use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
 use freshet_value::locale::Derivation;
@@ -131,7 +131,15 @@ impl Binder<'_> {
         let mut operands = vec![document];
         for subscript in subscripts {
             let Subscript::Index { index } = subscript else { return Err(SqlError::unsupported("a slice of jsonb")) };
-            operands.push(Typed::new(self.argument(index, Type::Text, "a subscript")?, Type::Text));
+            let index = self.bind(index)?;
+            if !index
+                .ty
+                .is_none_or(|ty| [Type::Int4, Type::Text].iter().any(|&to| can_cast(ty, to, Coercion::Implicit)))
+            {
+                let message = format!("subscript type {} is not supported", index.type_name());
+                return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+            }
+            operands.push(Typed::new(self.coerce(index, Type::Text, Coercion::Assignment)?, Type::Text));
         }
         self.call("jsonb_extract_path", operands)
     }

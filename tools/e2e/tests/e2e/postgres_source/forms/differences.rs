@@ -35,6 +35,13 @@ async fn what_the_source_rejects_is_not_answered() {
         "(SELECT id FROM spans OFFSET 1) OFFSET 1",
         "WITH a AS (SELECT 1) (WITH b AS (SELECT 2) SELECT * FROM b)",
         "SELECT id FROM spans AS 'name'",
+        "SELECT percentile_cont(0.5 ORDER BY id) WITHIN GROUP (ORDER BY id) FROM spans",
+        "SELECT rank(sum(id)) WITHIN GROUP (ORDER BY id) FROM spans",
+        "SELECT ('[1, 2]'::jsonb)[1.0]",
+        "SELECT count(*) OVER w FROM spans WINDOW w AS (), w AS ()",
+        "WITH RECURSIVE spans (id) AS (SELECT id FROM spans UNION SELECT 0) SELECT * FROM spans",
+        "WITH RECURSIVE x (n) AS (SELECT 1 UNION SELECT n FROM spans LEFT JOIN x ON n = id) SELECT * FROM x",
+        "WITH RECURSIVE x (n) AS (SELECT 1 UNION SELECT n FROM x RIGHT JOIN spans ON n = id) SELECT * FROM x",
         "SELECT 123abc",
         "SELECT 1L",
     ] {
