@@ -9,14 +9,12 @@ Each was seen on real processes. The causes are by reading.
 - A `STABLE` call can fail falsely in `EXISTS (VALUES …)`, and in a subquery under an outer sorted `LIMIT`. So can a left-joined view's function in `FROM`, in a report.
 - A condition that calls one of the source's functions is not applied before a grouping, where PostgreSQL does so.
 - `SELECT … FROM set_config(…), t` is `0A000` if it is fetched with a row limit.
-- A function that has waited for a position past a `CREATE OR REPLACE FUNCTION` then called the old body. It was seen once, and not compared with a standby.
 
 ## Older ones, seen beside those
 
 - `pg_get_function_sqlbody` prints a needless schema before a table that has the name of a `WITH` query, in another statement of the body or as the target of a write.
 - `trim(TRAILING FROM v, 'x')` is `42601`. The source answers.
 - A type in a closed schema is `42704`, and not `42501`, among the parameters of `PREPARE` and the columns of `json_to_record`.
-- An unused `WINDOW`'s keys are never computed, so `ORDER BY 1 / (id - 1)` in one is answered where the source fails. So is an ungrouped column there.
 
 ## Seen by tests of the last fixes
 
@@ -27,21 +25,19 @@ Each was seen on real processes. The causes are by reading.
 - A clean stop took 16 s, on a loaded machine, to store the last rows of 150 tables that had just been set aside.
 - `freshet backup` took 46 s of a core for 2,000 views. `pg_dump` of a replica fails with `--quote-all-identifiers` or beside a user mapping.
 - While a job locks a table, unrelated DDL makes that table's views and SQL functions `55006` until the job ends.
+- 1,200 clients that each asked for 77 MB of rows and read none took a primary with 256 MB to 336. Each is counted at 24 kB, and holds about 130: an unsent batch, and two pieces of its answer. A test would need gigabytes of sockets' buffers.
 
 ## Only by reading
 
 - A halted table's last snapshot is in memory for about a second, and longer if many halt at once. A crash then loses it, if the store has been flushed meanwhile.
 - An index goes unseen if `indisvalid` is cleared in one statement and `indisready` in the next.
 - Before the first copy lists its tables, one that was made and renamed while no decoder ran is caught only by its key's name.
-  A decoder that finds lost commits sends one frame before it saves a new exclusion's tables, and a new entry of `--exclude-columns` is saved shortly before its columns.
 - The doubt about sequences after a restart of the source is only in the decoder's memory.
-- A host is no longer waited for after one failed connection, so a wait might pass too soon if that host is promoted within 250 ms.
 
 ## Reported with no script
 
 Searches of `432e4565` reported these, and only their names were kept. They have not been reproduced since.
 
-- A computed name in a closed schema is resolved. `1x` is taken for a number and an alias.
 - An idle source fills its archive. `CREATE INDEX` suffers beside the snapshot of a copy from a standby.
 - Later DDL hides a load whose index was switched off.
 - With `pgoutput`, or if the source is lost before their first reading, a dump has no sequences.

@@ -20,6 +20,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After a change from `--read wal` to `pgoutput`, the decoder takes another subscriber's slot of its name](change-of-front-end-takes-a-subscribers-slot.md)
 - Fixed: [A replica that stops within a second of giving up a table's rows for a copy keeps none of them](clean-stop-just-after-a-halt-drops-the-last-copy.md)
 - Fixed: [Rows and columns of a table from single-user mode never arrived](column-added-to-a-single-user-table-never-arrives.md)
+- Fixed: [A column that was dropped after `CLUSTER` broke its table](column-dropped-after-cluster-breaks-its-table.md)
 - Fixed: [A column that was dropped during a copy left its table unreadable](column-dropped-during-a-copy-breaks-its-table.md)
 - Fixed: [With `pgoutput`, a commit that had a replication origin could hide a restore, for good](commit-with-an-origin-hides-a-restore.md)
 - Fixed: [A copy from a standby made that standby lose committed rows](copy-corrupts-the-standby-beside-a-savepoint.md)
@@ -44,7 +45,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind an emptied decoder, a lone voter on an old disk acknowledged writes though a replica was ahead](emptied-decoder-hides-an-old-disk.md)
 - Fixed: [After a switchover and back, commits never arrived, or our sender crashed the source](failback-loses-commits-made-meanwhile.md)
 - Fixed: [Updates that took turns by `FOR UPDATE` on a parent row were lost](for-update-misses-last-holder.md)
-- **Open:** [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
+- Fixed: [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
 - Fixed: [Held rows could push out the keys that guard a `COPY` against a delete](held-rows-push-out-the-keys-of-a-copy.md)
 - **Open:** [Rows are lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](index-switched-off-and-replaced-unseen-loses-rows.md)
 - Fixed: [Rows were lost if an index was switched off and on by hand while the decoder polled or was down](index-switched-off-between-readings-loses-rows.md)
@@ -73,7 +74,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An old voter that was added to a restored group mixed the two histories](old-voter-keeps-a-lost-commit.md)
 - Fixed: [An outdated store was removed although its successor lacked a table](outdated-store-goes-while-its-table-does-not-stream.md)
 - Fixed: [An outdated store was deleted with the last copy of lost commits](outdated-store-is-deleted-with-the-lost-commits.md)
-- **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive](pgoutput-misses-changes-by-pg-surgery.md)
+- **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive if it is installed and dropped between two readings](pgoutput-misses-changes-by-pg-surgery.md)
 - Fixed: [A portal took its snapshot at its first Execute, and so showed its transaction's later writes](portal-takes-its-snapshot-late.md)
 - Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](prepared-savepoint-older-than-the-slot-is-lost.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](promotion-during-a-copy-loses-a-prepared-job.md)
@@ -111,6 +112,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With `--read wal`, commits were skipped after a restore of the source, or the decoder was stuck](wal-restored-source-skips-commits.md)
 - Fixed: [A write by key read its row from the newest commits and its subqueries from an older snapshot](write-by-key-sees-half-a-commit.md)
 - Fixed: [A waiting write took a new row for the deleted one that had had its key](write-takes-new-row-for-old.md)
+- Fixed: [A wrong LSN from `pg_logical_emit_message` hid a restore](wrong-lsn-of-a-message-hides-a-restore.md)
 
 ## Wrong answers
 
@@ -121,9 +123,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A cast to an array of `name` or `"char"` was one to `text[]`](array-of-names-is-not-cut.md)
 - **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
 - Fixed: [An array of text that met an array of names kept the database's collation](array-of-text-beside-names-keeps-its-collation.md)
-- **Open:** [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
+- Fixed: [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bare-lsn-of-another-running-history-passes.md)
-- **Open:** [A call of a quoted literal runs a function, where the source casts to a domain of that name](call-by-a-domains-name-is-not-taken-for-a-cast.md)
+- Fixed: [A call of a quoted literal runs a function, where the source casts to a domain of that name](call-by-a-domains-name-is-not-taken-for-a-cast.md)
 - Fixed: [`CASE` guarded nothing in a join with no equality](case-in-a-join-guards-nothing.md)
 - Fixed: [A CASE with a dozen branches of subqueries was refused](case-of-a-dozen-subqueries-is-refused.md)
 - Fixed: [A short-lived cast could leave the count of index entries as it was](cast-hides-in-the-count-of-entries.md)
@@ -135,12 +137,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - Fixed: [`source check` passed sources that the decoder cannot follow](check-passes-what-cannot-start.md)
 - Fixed: [A restore that also set the clock back could hide the loss of a commit that had a replication origin](clock-set-back-hides-a-restore.md)
-- **Open:** [A query with no table may name a collation in a closed schema](collation-in-a-closed-schema-passes-with-no-table.md)
+- Fixed: [A query with no table may name a collation in a closed schema](collation-in-a-closed-schema-passes-with-no-table.md)
 - Fixed: [An outer column that only a subquery's subquery used was overlooked](column-in-a-subquery-of-a-subquery-is-missed.md)
 - Fixed: [A computed column of a view failed for a row that a join drops](column-of-a-view-fails-for-a-row-that-is-dropped.md)
 - Fixed: [`FETCH`, `EXECUTE` and `SHOW ALL` ignored their portal's row limit](commands-ignore-a-row-limit.md)
 - **Open:** [New indexes, constraints and comments reach the catalog seconds late](comments-and-indexes-reach-the-catalog-late.md)
 - Fixed: [`COMMIT AND CHAIN` gave an error for a commit that had taken effect](commit-and-chain-denies-a-commit.md)
+- Fixed: [The rows of a chunk vanished when TimescaleDB compressed it](compressed-chunks-vanish.md)
 - Fixed: [A concatenated key was lost in a longer label](concatenated-key-is-lost-in-a-longer-label.md)
 - Fixed: [A condition on a join's key can fail for a value of the other table](condition-on-a-join-key-fails-for-the-other-table.md)
 - Fixed: [A cast failed for rows that a `MATERIALIZED` query, `OFFSET 0` or `EXCEPT` had left out](condition-passes-a-fence.md)
@@ -158,6 +161,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`DROP TABLE … CASCADE` dropped a view that never read the table, and `ALTER TABLE` accepted a view](ddl-mistakes-a-view.md)
 - Fixed: [The decoder followed a stale copy of its primary](decoder-prefers-a-stale-clone-to-its-primary.md)
 - Fixed: [An unused `WINDOW` on a denied column, and names in a closed schema, are answered](denied-name-passes-where-it-is-not-read.md)
+- Fixed: [A table that Citus had distributed had other rows](distributed-table-has-other-rows.md)
 - **Open:** [After a restore of the source, replicas showed lost commits until a decoder connected](documented-lost-commits-after-restore.md)
 - Fixed: [An object that came and went between two readings of the catalog was never seen](documented-short-lived-objects.md)
 - Fixed: [`verify` said "agrees" having compared nothing](documented-verify-passes-unread-tables.md)
@@ -176,7 +180,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](failed-session-hides-a-restore.md)
 - Fixed: [A failover that lost commits went unnoticed while a copy of all tables was pending](failover-during-a-pending-copy-hides-lost-commits.md)
 - Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](failover-inside-a-record-costs-a-copy.md)
-- **Open:** [Replicas show commits that a failover loses, if the promoted standby was five seconds behind](failover-loses-commits-that-replicas-showed.md)
+- **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
 - Fixed: [Comparing a date past the year 294276 with a timestamp was `22008`](far-date-cannot-be-compared-with-a-timestamp.md)
 - Fixed: [Finding no row violated a `NOT NULL` domain](finding-no-row-violates-a-not-null-domain.md)
 - Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](followed-row-fails-under-read-committed.md)
@@ -187,6 +191,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [As a fresh copy ended, a replica said that its tables did not exist](fresh-copy-is-ready-before-it-shows.md)
 - Fixed: [A decoder or a replica with a full disk took no notice of a restore](full-disk-hides-a-restore.md)
 - Fixed: [A decoder with a full disk took no notice of a restore if its source was a standby](full-disk-hides-a-restore-of-a-standby.md)
+- Fixed: [A function that had waited past `CREATE OR REPLACE` called the old body](function-calls-an-old-body-after-its-wait.md)
 - Fixed: [A function did not cut a `name` or a `"char"`](function-does-not-cut-a-name-or-a-char.md)
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
@@ -200,11 +205,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
+- Fixed: [A handler did not run for an error that the source has in planning](handler-misses-an-error-of-planning.md)
 - Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](handler-that-only-logs-the-message-is-refused.md)
+- Fixed: [A function that ignores a set-returning argument gave three rows for one](ignored-set-argument-gives-extra-rows.md)
 - Fixed: [A setting that a function in an index had changed spoiled the copied values](index-function-changes-copied-values.md)
 - Fixed: [An index on an expression with 0 served one with -0](index-is-taken-for-an-expression-with-minus-zero.md)
 - Fixed: [An index on a function was built in UTC](index-on-a-function-is-built-in-utc.md)
-- **Open:** [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
+- Fixed: [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [An inlined `BETWEEN` drew its argument twice](inlined-between-draws-its-argument-twice.md)
 - Fixed: [An ISO interval differed by a microsecond](iso-interval-is-rounded-otherwise.md)
@@ -226,13 +233,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A leading `set_config` reached an aggregate too early](leading-set-config-reaches-an-aggregate-too-early.md)
 - Fixed: [A deposed leader answered stale reads if its `--election-timeout` was longer than the others'](lease-outlasts-the-others-timeout.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](limited-cancel-query-is-refused.md)
+- Fixed: [`char(3) IN ('a'::name, ' ')` gave a row too many](list-of-a-name-and-a-character-gives-an-extra-row.md)
 - Fixed: [A literal beside an array of a domain was not rounded](literal-beside-an-array-of-a-domain.md)
+- Fixed: [`LOCK TABLE` needed no grant](lock-table-needs-no-grant.md)
 - Fixed: [A setting in a login's options kept its backslashes](login-options-keep-their-backslashes.md)
 - Fixed: [A lone `OUT` parameter of a row type was its first field](lone-out-parameter-of-a-row-type-is-its-first-field.md)
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
 - Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](long-names-ignore-the-encoding.md)
 - Fixed: [Replicas showed lost commits for 30 s more if the active decoder was lost with the primary](lossy-failover-with-a-decoder-lost-shows-lost-commits.md)
-- **Open:** [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
+- Fixed: [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
 - Fixed: [A kept call ran a body that a restore had lost](lost-function-still-runs-after-a-restore.md)
 - Fixed: [A lost migration showed for as long as the fresh copy lasted](lost-migration-is-shown-during-the-fresh-copy.md)
 - Fixed: [A materialized view did not hide a view of its name](materialized-view-does-not-hide-a-view.md)
@@ -244,7 +253,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [In EUC_JP, a name with the rarer of two codes for a character was taken for the other](name-with-two-codes-is-taken-for-its-twin.md)
 - Fixed: [A table that existed got `42P01`, just after its namesake was dropped](namesake-called-missing.md)
 - Fixed: [A function outside the search path closed its built-in namesake](namesake-off-the-path-closes-a-built-in.md)
-- **Open:** [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
+- Fixed: [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A new sequence "did not exist" for a moment](new-sequence-does-not-exist.md)
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](oid-outgrows-32-bits.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](old-decoder-leaves-lost-commits-shown.md)
@@ -300,6 +309,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A subquery that was repeated as a key was not taken for it](repeated-subquery-is-not-taken-for-its-key.md)
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
 - Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](replica-goes-back-to-the-old-primary.md)
+- Fixed: [With `pgoutput`, a replica showed a commit of whose record the standby had only half](replica-shows-a-commit-of-which-the-standby-has-half.md)
 - Fixed: [A replica that waited for room, with no transaction open, heard of no restore](replica-that-waits-for-room-hears-nothing.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](replicas-go-back-when-the-followed-standby-is-down.md)
 - Fixed: [A report is refused if its view reads a table whose every column is excluded](report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
@@ -307,6 +317,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restore from a dump goes unnoticed if the URL names a second host](restore-from-a-dump-goes-unnoticed-with-two-hosts.md)
 - Fixed: [A restore of the source that lost only a migration went unnoticed](restore-that-loses-only-a-migration-goes-unnoticed.md)
 - Fixed: [After a restore with no slot, replicas showed lost commits though the decoder had connected](restored-source-lost-commits-still-shown.md)
+- Fixed: [A restored voter did not refuse a position that the restore had lost](restored-voter-does-not-refuse-a-lost-position.md)
 - Fixed: [`width_bucket`, `corr`, intervals and `to_char` gave another version's results](results-of-other-versions.md)
 - Fixed: [A resumed reload doubled the rows whose keys it changed](resumed-reload-doubles-rekeyed-rows.md)
 - Fixed: [`RETURN QUERY` lost its rows before a caught error](return-query-loses-its-rows-before-a-caught-error.md)
@@ -314,7 +325,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A returned row was printed in the function's time zone](returned-row-is-printed-in-the-functions-time-zone.md)
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
-- **Open:** [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
+- Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
 - **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
 - **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
@@ -324,6 +335,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row could take a long value of another table](row-takes-the-long-value-of-another-table.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
+- **Open:** [Rows that PostgreSQL's `CLUSTER` loses stay on replicas](rows-that-cluster-loses-stay-on-replicas.md)
 - Fixed: [Rows with an `interval(3)` were refused](rows-with-an-interval-of-a-precision-are-refused.md)
 - Fixed: [A safe cast was refused for the word `unknown`](safe-cast-fails-for-the-word-unknown.md)
 - Fixed: [As a leader was deposed, `ROLLBACK TO` said that an existing savepoint did not exist](savepoint-vanishes-at-failover.md)
@@ -343,13 +355,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`set_config` of a subquery was refused beside `LIMIT 1`](set-config-of-a-subquery-with-limit-is-refused.md)
 - **Open:** [`set_config` of `quote_all_identifiers` is refused beside any column](set-config-of-quoting-is-refused-beside-a-table.md)
 - Fixed: [A setting in the server's files passed for unset](setting-in-unread-files-passes-for-unset.md)
+- Fixed: [`current_setting` gave a function's `SET` clause as it was written](setting-of-a-function-is-shown-as-written.md)
 - Fixed: [A short answer had no second plan if a join's condition was more than equalities](short-answer-of-some-joins-has-no-second-plan.md)
 - Fixed: [Behind a standby, a cast whose transaction was open during a reading could come and go unseen](short-lived-cast-unseen-on-a-standby.md)
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](short-lived-type-can-go-unseen.md)
 - Fixed: [`id>-1` was refused](sign-after-an-operator-is-refused.md)
+- Fixed: [A primary that died in silence made replicas show commits that its standby lacked](silent-primary-makes-replicas-show-lost-commits.md)
 - Fixed: [Replicas apply the policies of a table from single-user mode, which the source ignores](single-user-tables-policy-is-applied-only-by-replicas.md)
 - Fixed: [Eighteen rare forms gave another answer than the source's](small-differences.md)
-- **Open:** [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)
+- Fixed: [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)
 - Fixed: [A literal that its arm of a `UNION` sorts by took the other arm's type](sorted-literal-takes-the-other-arms-type.md)
 - Fixed: [A sorted `RETURN QUERY` lost the rows before a caught error](sorted-return-query-loses-rows-before-a-caught-error.md)
 - Fixed: [The source's own `==`, `count` and `date` were taken for built-in ones](source-definitions-go-unnoticed.md)
@@ -373,6 +387,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A subquery with `UNION` or `*` lost its column's name, so `ORDER BY` took another column](subquery-loses-its-columns-name.md)
 - Fixed: [A write's subquery took an inner table for the written row's column of the same name](subquery-takes-a-table-for-the-rows-column.md)
 - Fixed: [After its machine was suspended, an old leader or a replica answered stale reads](suspended-machine-answers-stale.md)
+- Fixed: [With `pgoutput`, a table of another access method went stale, or refused inserts on the source](table-of-another-method-goes-stale.md)
+- Fixed: [`pg_trgm.similarity_threshold` was not taken from the server's file](threshold-of-similarity-in-the-servers-file-is-not-taken.md)
 - Fixed: [`avg` and `date_trunc` of a time were `42883`](time-is-not-taken-for-an-interval.md)
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](timeline-hides-a-restore.md)
 - Fixed: [`to_json` ignored an enum's own cast](to-json-ignores-an-enums-own-cast.md)
@@ -396,17 +412,18 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view's unread column needs the right to its function](unread-column-with-a-revoked-function-closes-its-view.md)
 - Fixed: [An unrelated migration aborted a report on a view](unrelated-migration-aborts-a-report-on-a-view.md)
 - **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
+- Fixed: [An unused window's keys were never computed](unused-windows-keys-are-not-computed.md)
 - Fixed: [An upgrade from 0.1.0 changed a view's meaning](upgrade-changes-a-views-meaning.md)
 - Fixed: [After an upgrade from 0.1.0, a view read a new system view in place of the user's table](upgrade-hides-a-table-behind-a-new-system-view.md)
 - Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](upgrade-turns-a-view-to-a-new-system-table.md)
 - Fixed: [A `USING` column of intervals did not count as its left table's column](using-column-of-intervals-is-not-its-left-column.md)
-- **Open:** [A variable's domain is looked up again after `SET ROLE`](variable-changes-its-domain-at-set-role.md)
+- Fixed: [A variable's domain is looked up again after `SET ROLE`](variable-changes-its-domain-at-set-role.md)
 - Fixed: [A variable ignored its domain's constraints](variable-ignores-its-domains-constraints.md)
 - Fixed: [A variable kept its domain's old constraints](variable-keeps-a-domains-old-constraints.md)
 - Fixed: [A variable lost its type's collation](variable-loses-its-types-collation.md)
 - Fixed: [A variable that is declared by a domain's name is refused](variable-of-a-checked-domain-is-refused.md)
 - Fixed: [A variable of a checked domain over `citext` was refused](variable-of-a-citext-domain-is-refused.md)
-- **Open:** [A variable may take its type from a table in a closed schema](variable-takes-its-type-from-a-closed-schema.md)
+- Fixed: [A variable may take its type from a table in a closed schema](variable-takes-its-type-from-a-closed-schema.md)
 - Fixed: [`verify` said that a replica agreed, having read another node](verify-compares-another-node.md)
 - Fixed: [`verify` condemned sound replicas once the table that a `regclass` names was renamed](verify-condemns-a-sound-replica.md)
 - Fixed: [A view kept the text that it had while two names were swapped](view-keeps-the-text-of-a-passing-name.md)
@@ -414,15 +431,16 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view renamed the keys of its JSON](view-renames-the-keys-of-its-json.md)
 - Fixed: [A view's function in `FROM` failed for rows that a report filters out](view-runs-its-lateral-for-rows-that-are-filtered-out.md)
 - Fixed: [A view with a column like `sales_2024` was refused](view-with-a-numbered-column-is-refused.md)
-- **Open:** [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](volatile-function-never-sees-a-later-commit.md)
+- Fixed: [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](volatile-function-never-sees-a-later-commit.md)
 - Fixed: [`voters remove` of a voter's other name succeeded, and removed nothing](voters-remove-by-another-name.md)
 - Fixed: [`WAIT FOR LSN` succeeded on a history that a restore had left](wait-for-lsn-across-a-fork.md)
 - Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](wait-for-lsn-between-two-restores.md)
 - Fixed: [The documented wait for one's own write missed an asynchronous commit](wait-for-lsn-misses-an-asynchronous-commit.md)
 - Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](wait-passes-behind-a-standby-of-a-restored-primary.md)
-- **Open:** [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
+- Fixed: [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed just after a promotion, while the old primary still ran](wait-passes-just-after-a-promotion-beside-the-old-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](wait-passes-on-a-lost-history.md)
+- Fixed: [`WAIT FOR LSN` passed on the old primary's word after its address had moved](wait-passes-on-the-old-primary-after-its-address-moves.md)
 - Fixed: [A write tested a wide row twice if it had to wait for it](waited-for-wide-row-is-tested-twice.md)
 - Fixed: [With `--read wal`, a database that was swapped back kept the other one's rows](wal-database-swapped-back-keeps-the-others-rows.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](waymark-hides-an-undone-restore.md)
@@ -435,10 +453,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## Security
 
 - Fixed: [A mistake in the `--config` file prints the source's password](bad-config-prints-the-password.md)
+- Fixed: [A bare entry of `--exclude-columns` that matched nothing was silent](bare-excluded-column-that-matches-nothing-is-silent.md)
 - Fixed: [Behind the built-in primary, exclusions were accepted and ignored](built-in-primary-ignores-exclusions.md)
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
-- **Open:** [Excluded values reach the disks through triggers' copies, renamed columns and defaults](copies-of-excluded-values-reach-the-disks.md)
+- **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
 - Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](crash-in-the-cap-wipes-the-trace-of-a-protection.md)
 - Fixed: [`CURRENT_ROLE` was taken for a column](current-role-is-taken-for-a-column.md)
 - Fixed: [A cursor kept the current_schema of its declaration](cursor-keeps-the-schema-of-its-declaration.md)
@@ -475,6 +494,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A load that was read with a later schema put an excluded column's values in spools](load-is-read-with-a-later-schema.md)
 - Fixed: [A locked-out role could log in while the reading of roles hung](locked-out-role-logs-in-while-one-connection-hangs.md)
 - Fixed: [A locked-out role went on logging in while the source had no free connection](locked-out-role-logs-in-while-the-source-is-full.md)
+- Fixed: [A login trigger was skipped, so a tenant saw other rows and a suspended account got in](login-trigger-is-silently-skipped.md)
 - Fixed: [The look at what planning would run misses casts and negators](look-at-planned-code-misses-casts.md)
 - Fixed: [A decoder that lost its disk sent a column that was being kept off](lost-decoder-disk-forgets-a-kept-off-column.md)
 - Fixed: [A mistyped list of columns excluded nothing](mistyped-column-list-excludes-nothing.md)
@@ -525,8 +545,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A standby decoder was counted among the replicas that had called](standby-decoder-counts-as-a-replica.md)
 - Fixed: [A standby decoder with other flags sent excluded columns and tables](standby-decoder-sends-excluded-columns.md)
 - Fixed: [A table that took an excluded name and gave it up again, while no decoder ran, was replicated](table-renamed-unseen-escapes-its-exclusion.md)
-- **Open:** [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](table-that-leaves-no-trace-escapes-its-exclusion.md)
-- **Open:** [A table that is only left out of `--tables` does not make its row type private](unlisted-tables-row-type-is-not-private.md)
+- Fixed: [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](table-that-leaves-no-trace-escapes-its-exclusion.md)
+- Fixed: [A table that is only left out of `--tables` does not make its row type private](unlisted-tables-row-type-is-not-private.md)
 - Fixed: [A node that could not read users.toml kept the sessions of removed users](unreadable-users-file-keeps-removed-users.md)
 - Fixed: [After a restore, a table that had been rotated unseen was replicated](unseen-rename-leaks-after-lost-commits.md)
 - Fixed: [A decoder that was upgraded from 0.1.0 forgot, with its disk, to keep rows under row security off the nodes](upgraded-decoder-forgets-row-security-with-its-disk.md)
@@ -548,7 +568,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
 - **Open:** [A copy makes `DROP ROLE` fail for a table's former owner](copy-leaves-a-procedure-that-fails-drop-role.md)
 - Fixed: [A crash of the source amid a copy made `DROP ROLE` fail for good](crash-amid-a-copy-leaves-a-procedure.md)
+- Fixed: [With `pgoutput`, `create_hypertable` failed for a new table](create-hypertable-fails-on-the-source.md)
 - Fixed: [The end of a copy could make a `CREATE INDEX` on the source fail](create-index-fails-as-a-copy-ends.md)
+- Fixed: [The decoder made its source crash again and again](decoder-crashes-the-source-again-and-again.md)
 - Fixed: [A decoder left a slot with no cap on another cluster's standby](decoder-leaves-an-uncapped-slot-on-a-strangers-standby.md)
 - **Open:** [`SET UNLOGGED` and `SET EXPRESSION` fail on a followed table, unless a superuser has installed our triggers](documented-set-unlogged-fails.md)
 - Fixed: [A common event trigger blocked the publication, and updates on the source failed for ever](event-trigger-blocks-the-publication.md)
@@ -704,6 +726,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A job that fills a follower's disk stops it for good, even once it is rolled back](rolled-back-job-leaves-replica-full-for-good.md)
 - Fixed: [Jobs that have been rolled back fill the decoder's disk again and again](rolled-back-jobs-fill-the-disk-again.md)
 - Fixed: [Long values that have been rolled back to a savepoint are spilled again and again](rolled-back-savepoints-fill-the-disk-again.md)
+- Fixed: [Schemas that many roles may use killed the decoder](schemas-that-many-roles-may-use-kill-the-decoder.md)
 - Fixed: [A second cluster with the same slot name takes the first one's slot at its next restart](second-cluster-takes-the-slot.md)
 - Fixed: [One report halts a replica that may open only 1,024 files](segments-use-up-open-files.md)
 - Fixed: [A session panicked as its leader stepped down](session-panics-as-its-leader-steps-down.md)
@@ -720,7 +743,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Some statements ignore `statement_timeout` and `pg_terminate_backend`](statements-that-cannot-be-stopped.md)
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
-- **Open:** [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
+- Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
 - Fixed: [A standby that took the slot from a decoder paused in its first copy could then wait for that decoder](takeover-of-a-first-copy-may-wait.md)
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
@@ -735,7 +758,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Writes that wait for a lock with a wide value in hand can hold up all reads of wide rows](waiters-with-wide-values-block-reads.md)
 - Fixed: [What a waiting session took from its client could fill the disk for everybody](waiting-input-takes-the-reserve.md)
 - Fixed: [After one stall, every `WAIT FOR LSN` timed out for good](waits-all-time-out-for-good-after-one-short-stall.md)
-- **Open:** [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
+- Fixed: [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
 - Fixed: [Behind a delayed standby, waits timed out once the decoder had connected again](waits-time-out-behind-a-delayed-standby-after-a-reconnection.md)
 - **Open:** [Behind a delayed standby, waits time out for the length of the delay after a restart of the decoder or of either server](waits-time-out-behind-a-delayed-standby-after-a-restart.md)
 - Fixed: [With `--read wal`, commits of wide rows made the decoder panic at every start](wal-commits-overflow-a-frame.md)
@@ -753,6 +776,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A filter beneath a sort or an aggregate gathered long rows once another arm had given rows](aggregates-in-a-union-gather-long-rows.md)
 - Fixed: [The batches of an answer that is on its way were outside the budget](answers-on-their-way-are-not-counted.md)
 - **Open:** [Bulk DDL that has many tables judged again at each commit stalls replicas for half a minute](bulk-ddl-stalls-replicas.md)
+- Fixed: [A catalog that was read in parts was sorted again for each part](catalog-in-parts-is-sorted-for-each.md)
 - Fixed: [Wide rows that UPDATE or VALUES computed took a primary over `--memory`](computed-wide-rows-are-not-counted.md)
 - Fixed: [Rows of 1 MB took a decoder of PostgreSQL beyond the least `--memory`](copying-wide-rows-exceeds-least-memory.md)
 - Fixed: [A crash just after a checkpoint could cost a copy of all tables on older minor versions](crash-after-a-checkpoint-costs-a-copy-of-all-tables.md)
@@ -768,6 +792,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Each new label kept a copy of its whole enum, for ever](every-new-label-keeps-a-copy-of-its-enum.md)
 - **Open:** [Up to PostgreSQL 16, each `REINDEX` costs a copy if `old_snapshot_threshold` is set](every-reindex-costs-a-copy-under-old-snapshot-threshold.md)
 - **Open:** [A failover to a standby that lags within a rolled-back job costs a copy of all tables](failover-after-a-rolled-back-job-costs-a-copy.md)
+- Fixed: [A failover beside an open job was taken for lost commits](failover-beside-an-open-job-is-taken-for-lost-commits.md)
 - **Open:** [After DDL that was undone while the decoder was down, each `VACUUM FULL` costs a copy until `REINDEX`](false-lapse-costs-a-copy-at-every-vacuum-full.md)
 - Fixed: [A filter gathered thousands of long rows if they followed short ones](filter-gathers-long-rows-that-follow-short-ones.md)
 - Fixed: [One open cursor in each of many sessions takes a node far over its budget](first-cursors-exceed-memory.md)
@@ -859,6 +884,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas showed nothing new while temporary tables were being made](temporary-tables-stop-replicas.md)
 - Fixed: [Many tenants' functions made every commit late, for good](tenants-functions-make-every-commit-late.md)
 - **Open:** [Two failovers within one file of archived WAL cost a copy of all tables](two-failovers-with-archiving-cost-a-copy.md)
+- Fixed: [Clients that had stopped reading kept two half-empty buffers each](unread-replies-keep-spare-buffers.md)
 - Fixed: [Unsent pages of the catalog took a small decoder over its budget](unsent-catalog-pages-overrun-a-small-decoder.md)
 - Fixed: [`ANALYZE` or `ALTER INDEX` before `REINDEX CONCURRENTLY` cost a copy while the catalog was polled](upkeep-before-reindex-concurrently-costs-a-copy.md)
 - **Open:** [Long values that are computed within an expression take a node over its budget](values-within-expressions-exceed-memory.md)

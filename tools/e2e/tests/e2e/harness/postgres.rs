@@ -8,17 +8,12 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustix::process::{Pid, Signal, geteuid, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process, waitid};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
+use super::needs::{fetched, lacks};
 use super::{DEADLINE, Ports, connect, output_of, sql, wait_for};
-
-/// Where `scripts/install-dependencies` puts a recent server, for what the system's is too old for.
-const RECENT: &str = "/opt/freshet-test-postgres/bin";
-
-/// Where it puts a server with the extensions that the system has no package for.
-const WITH_EXTENSIONS: &str = "/opt/freshet-test-extensions/bin";
 
 const SETTINGS: [&str; 7] = [
     "listen_addresses=127.0.0.1",
@@ -39,6 +34,8 @@ pub struct Postgres {
     programs: PathBuf,
     settings: Vec<String>,
     process: Option<Child>,
+    /// Its children, if it has [died in silence](Postgres::die_in_silence).
+    frozen: Vec<Pid>,
     directory: TempDir,
     ports: Ports,
 }
@@ -55,16 +52,16 @@ impl Postgres {
 
     /// The usual server if it is of this major version or later, and else the one that `make test` installs for that.
     pub async fn start_at_least(version: u32, settings: &[&str]) -> Postgres {
-        let found = [programs(), RECENT.into()].into_iter().find(|place| major_version(place) >= Some(version));
-        let missing = || panic!("this test needs PostgreSQL {version}: run scripts/install-dependencies test");
-        Postgres::start_from(found.unwrap_or_else(missing), settings).await
+        let mut places = [programs()].into_iter().chain(fetched("postgres/bin"));
+        let found = places.find(|place| major_version(place) >= Some(version));
+        Postgres::start_from(found.unwrap_or_else(|| lacks(&format!("PostgreSQL {version}"))), settings).await
     }
 
     /// The first server that has this extension: the usual one, or else one that a package has installed.
     pub async fn start_with_extension(extension: &str, settings: &[&str]) -> Postgres {
         let packaged =
             fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten().map(|it| it.path().join("bin"));
-        for programs in [programs()].into_iter().chain(packaged).chain([WITH_EXTENSIONS.into()]) {
+        for programs in [programs()].into_iter().chain(packaged).chain(fetched("extensions/bin")) {
             if major_version(&programs).is_some() {
                 let postgres = Postgres::start_from(programs, settings).await;
                 let query = format!("SELECT name FROM pg_available_extensions WHERE name = '{extension}'");
@@ -73,7 +70,7 @@ impl Postgres {
                 }
             }
         }
-        panic!("this test needs the extension {extension}: run scripts/install-dependencies test");
+        lacks(&format!("the extension {extension}"))
     }
 
     async fn start_from(programs: PathBuf, settings: &[&str]) -> Postgres {
@@ -83,7 +80,17 @@ impl Postgres {
 
         let settings = SETTINGS.iter().chain(settings).map(|setting| setting.to_string()).collect();
         let (address, variables) = (ports.address(0), Vec::new());
-        let mut postgres = Postgres { address, data, variables, programs, settings, process: None, directory, ports };
+        let mut postgres = Postgres {
+            address,
+            data,
+            variables,
+            programs,
+            settings,
+            process: None,
+            frozen: Vec::new(),
+            directory,
+            ports,
+        };
         postgres.restart().await;
         postgres
     }
@@ -104,7 +111,17 @@ impl Postgres {
         settings.extend(following.map(String::from));
         settings.extend((major_version(&self.programs) >= Some(17)).then(|| "sync_replication_slots=on".into()));
         let (address, variables, programs) = (ports.address(0), self.variables.clone(), self.programs.clone());
-        let mut standby = Postgres { address, data, variables, programs, settings, process: None, directory, ports };
+        let mut standby = Postgres {
+            address,
+            data,
+            variables,
+            programs,
+            settings,
+            process: None,
+            frozen: Vec::new(),
+            directory,
+            ports,
+        };
         standby.install("standby.signal", b"");
         standby.restart().await;
         standby
@@ -210,9 +227,25 @@ impl Postgres {
         self.restart().await;
     }
 
+    /// As when its machine dies: no connection is answered or closed, until it is crashed or restarted.
+    pub fn die_in_silence(&mut self) {
+        let postmaster = Pid::from_child(self.process.as_ref().expect("it is running"));
+        kill_process(postmaster, Signal::STOP).unwrap();
+        // Once it has stopped it reaps no child, so their ids stay theirs.
+        waitid(WaitId::Pid(postmaster), WaitIdOptions::STOPPED).unwrap();
+        let id = postmaster.as_raw_nonzero();
+        let children = fs::read_to_string(format!("/proc/{id}/task/{id}/children")).unwrap();
+        self.frozen = children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)).collect();
+        self.frozen.iter().for_each(|&child| kill_process(child, Signal::STOP).unwrap());
+    }
+
     pub fn crash(&mut self) {
         if let Some(mut process) = self.process.take() {
+            for child in self.frozen.drain(..) {
+                let _ = kill_process(child, Signal::KILL);
+            }
             let _ = kill_process(Pid::from_child(&process), Signal::QUIT);
+            let _ = kill_process(Pid::from_child(&process), Signal::CONT);
             let _ = process.wait();
         }
     }
@@ -254,7 +287,7 @@ impl Drop for Postgres {
     }
 }
 
-/// A process's first server gets a copy of a directory that `initdb` made earlier, at a fifth of the cost. Its others
+/// A process's first server gets a copy of a directory that `initdb` made earlier, at a tenth of the cost. Its others
 /// must differ from that one in their system identifier, so they get their own.
 fn make_data_directory(programs: &Path, data: &Path) {
     static IS_FIRST: AtomicBool = AtomicBool::new(true);
