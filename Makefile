@@ -54,6 +54,7 @@ one:
 lint:
 	cargo fmt --all --check
 	shellcheck scripts/application.sh scripts/many-replicas.sh scripts/reports.sh scripts/dist scripts/install-dependencies etc/debian/post* etc/debian/prerm
+	shellcheck -x scripts/migration-stalls.sh
 	flake8 --max-line-length 120 scripts/reports
 	mypy --strict --ignore-missing-imports --cache-dir target/mypy scripts/reports
 	cargo clippy --quiet $(CARGO_FLAGS) --all-targets -- -D warnings

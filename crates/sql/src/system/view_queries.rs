@@ -42,7 +42,8 @@ fn queries(context: &Context) -> SqlResult<Vec<(i64, String)>> {
 
 fn reads(context: &Context) -> SqlResult<Vec<(i64, i64, i64)>> {
     let relations = context.relations()?;
-    let oids: BTreeMap<&str, i64> = relations.relations().map(|it| (&*it.definition.name, it.oid)).collect();
+    let readable = relations.relations().filter(|it| it.kind != Kind::Index);
+    let oids: BTreeMap<&str, i64> = readable.map(|it| (&*it.definition.name, it.oid)).collect();
     let reads = each_view(context, |oid, view| {
         let widths = view.reads.iter().filter_map(|(name, width)| Some((*oids.get(&**name)?, *width as i64)));
         Vec::from_iter(BTreeMap::from_iter(widths).into_iter().map(|(relation, width)| (oid, relation, width)))

@@ -241,7 +241,13 @@ async fn so_it_does_rather_than_empty_a_stream_that_its_partner_cannot_continue(
     let mut pair = Pair::start().await;
     pair.standby.kill();
     pair.trio.decoder.flags.extend(FORGETFUL.map(String::from));
+    // Otherwise the decoder may forget what the replica lacks before that has come back.
+    let writers_held = pair.trio.begin("LOCK accounts IN EXCLUSIVE MODE").await;
+    pair.trio.catch_up(&pair.trio.replica).await;
     pair.trio.decoder.restart().await;
+    pair.trio.run("INSERT INTO orders VALUES (0); DELETE FROM orders WHERE id = 0").await;
+    pair.trio.catch_up(&pair.trio.replica).await;
+    sql(&writers_held, "COMMIT").await;
     wait_until_it_forgets(&pair.trio).await;
 
     pair.standby.start();
