@@ -169,6 +169,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [349](349-holding-an-answer-back.md) Holding an answer back until its first plan cannot fail
 - [350](350-operators-that-spill.md) Operators that spill, and one hash table for all partitions
 - [420](420-a-third-plan.md) A third plan, and three differences that stay
+- [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
 
 ## Memory
 
@@ -284,6 +285,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [334](334-row-security.md) 334: Row security
 - [335](335-the-sources-passwords.md) 335: The source's passwords
 - [472](472-a-table-in-doubt-stays-off.md) A table in doubt stays off
+- [490](490-login-triggers.md) Login triggers
+- [491](491-revoked-functions-and-closed-schemas.md) Revoked functions and closed schemas
 
 ## Operation
 
@@ -343,6 +346,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [446](446-a-stricter-oracle.md) A stricter oracle
 - [500](500-one-queue-for-all-tests.md) One queue for all tests
 - [505](505-failures-by-chance.md) Why tests failed by chance
+- [510](510-lists-that-write-themselves.md) Lists that write themselves, and a README that leads with a gain
 
 ## Accounts
 
