@@ -39,9 +39,10 @@ pub(crate) struct StandbyLag {
     pub proved_through: Option<Instant>,
     /// The same, but by the servers' clocks if the primary has never answered.
     pub reckoned_through: Option<Instant>,
-    /// The primary was still in the standby's history at some moment after this. If it has never answered, that is
-    /// only so far as the standby's receiver shows.
+    /// The primary was still in the standby's history at some moment after this.
     pub followed_at: Option<Instant>,
+    /// When the last question was asked that a primary has answered, whatever its history.
+    pub primary_answered_at: Option<Instant>,
     /// For people: how far behind it seems to be.
     pub apparent: Duration,
 }
@@ -56,16 +57,12 @@ struct State {
     reckoned_through: Option<Instant>,
     /// The latest moment with which it has seemed current.
     seemed_current_at: Option<Instant>,
-    has_primary_answered: bool,
+    primary_answered_at: Option<Instant>,
     followed_at: Option<Instant>,
     standby_start: Option<String>,
     replayed: Lsn,
     /// How far it has received, and since when.
     received: (Lsn, Instant),
-    /// The process of its WAL receiver.
-    receiver: Option<u32>,
-    /// How much WAL it had when a receiver had last ended.
-    cut_off_at: Lsn,
 }
 
 /// What a standby says of itself. Places are in bytes, and ages in seconds.
@@ -82,7 +79,7 @@ struct Replay {
 
 impl Marks {
     pub fn new() -> Marks {
-        let (ahead, proved_through, reckoned_through, seemed_current_at, has_primary_answered) = Default::default();
+        let (ahead, proved_through, reckoned_through, seemed_current_at, primary_answered_at) = Default::default();
         let (replayed, received) = (Lsn::ZERO, (Lsn::ZERO, Instant::now()));
         Marks(Mutex::new(State {
             followed_at: None,
@@ -92,10 +89,8 @@ impl Marks {
             proved_through,
             reckoned_through,
             seemed_current_at,
-            has_primary_answered,
+            primary_answered_at,
             received,
-            receiver: None,
-            cut_off_at: Lsn::ZERO,
         }))
     }
 
@@ -137,7 +132,7 @@ impl Marks {
         loop {
             let (asked, replayed) = (Instant::now(), self.0.lock().replayed);
             let (inserted, flushed, timeline): (String, String, Option<u32>) = primary.ask(&query).await?;
-            self.0.lock().note_answer_of_primary();
+            self.0.lock().note_answer_of_primary(asked);
             if timeline != Some(source.seen.note_timeline(None)) || inserted.parse::<Lsn>()? < replayed {
                 *source.seen.followed_starts.lock() = None;
                 return Ok(());
@@ -167,8 +162,8 @@ impl Marks {
 
 impl State {
     /// From now on all marks are by our own clock.
-    fn note_answer_of_primary(&mut self) {
-        if !std::mem::replace(&mut self.has_primary_answered, true) {
+    fn note_answer_of_primary(&mut self, asked: Instant) {
+        if self.primary_answered_at.replace(asked).is_none() {
             self.ahead.clear();
         }
     }
@@ -191,14 +186,7 @@ impl State {
         if self.received.0 != received {
             self.received = (received, asked);
         }
-        if std::mem::replace(&mut self.receiver, replay.receiver).is_some_and(|last| Some(last) != replay.receiver) {
-            self.cut_off_at = received.max(replayed);
-        }
-        if !self.has_primary_answered {
-            // A restore ends the receiver, and the standby can replay nothing that comes after that.
-            if replayed > self.cut_off_at {
-                self.followed_at = Some(asked);
-            }
+        if self.primary_answered_at.is_none() {
             let ago = |seconds: f64| asked.checked_sub(Duration::try_from_secs_f64(seconds.max(0.0)).ok()?);
             self.reckoned_through = self.reckoned_through.max(replay.commit_age.and_then(ago));
             if let Some((end, Some(at))) = replay.heard.map(|(end, age)| (Lsn(end), ago(age))) {
@@ -210,13 +198,14 @@ impl State {
         }
         while let Some((_, at)) = self.ahead.pop_front_if(|&mut (end, _)| end <= replayed) {
             self.reckoned_through = self.reckoned_through.max(Some(at));
-            self.proved_through = self.proved_through.max(self.has_primary_answered.then_some(at));
+            self.proved_through = self.proved_through.max(self.primary_answered_at.and(Some(at)));
         }
         // With nothing to go by, it has been behind since we began to look.
         let current_at = self.seemed_current_at.max(self.reckoned_through).unwrap_or(asked);
         self.seemed_current_at = Some(current_at);
         StandbyLag {
             followed_at: self.followed_at,
+            primary_answered_at: self.primary_answered_at,
             proved_through: self.proved_through,
             reckoned_through: self.reckoned_through,
             apparent: asked.saturating_duration_since(current_at),
