@@ -10,8 +10,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a standby that replays from an archive, a commit could be applied twice](archive-fed-standby-can-double-a-commit.md)
 - Fixed: [A backup changed the meaning of two kinds of view](backup-changes-views-silently.md)
 - Fixed: [A backup took the later columns out of a view of whole rows](backup-narrows-a-view-of-whole-rows.md)
-- **Open:** [A backup can take later columns out of a whole row, in a view that has a `*` too](backup-narrows-a-whole-row-beside-a-star.md)
-- **Open:** [A backup can take a later column out of a whole row, if the view uses that name elsewhere](backup-narrows-a-whole-row-with-no-star.md)
+- Fixed: [A backup can take later columns out of a whole row, in a view that has a `*` too](backup-narrows-a-whole-row-beside-a-star.md)
+- Fixed: [A backup can take a later column out of a whole row, if the view uses that name elsewhere](backup-narrows-a-whole-row-with-no-star.md)
 - Fixed: [A backup of a `bpchar[]` column loaded nothing](backup-of-a-bpchar-array-loads-nothing.md)
 - Fixed: [A new column made a row too long for any backup to be loaded](backup-of-a-grown-row-loads-nothing.md)
 - Fixed: [A backup of a row that prints very long loaded nothing](backup-of-a-long-printed-row-loads-nothing.md)
@@ -39,8 +39,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A dump had rows that its own constraints forbade](dump-has-rows-that-its-constraints-forbid.md)
 - Fixed: [For a few seconds after the source's first large object, a dump succeeds without it](dump-lacks-a-new-large-object.md)
 - Fixed: [A replica said that there were no large objects, and a dump succeeded without them](dump-lacks-large-objects.md)
-- **Open:** [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](dump-misses-a-short-lived-large-object.md)
+- Fixed: [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](dump-misses-a-short-lived-large-object.md)
 - **Open:** [A dump misses a `setval` that goes back by less than a second's values](dump-misses-a-small-backward-setval.md)
+- Fixed: [`pg_dump` of a replica left out the rows of unlogged tables in silence](dump-skips-unlogged-rows.md)
 - Fixed: [Rows were lost if repeated keys were deleted after their index was switched on again](duplicates-removed-after-a-failed-reindex-lose-rows.md)
 - Fixed: [Behind an emptied decoder, a lone voter on an old disk acknowledged writes though a replica was ahead](emptied-decoder-hides-an-old-disk.md)
 - Fixed: [After a switchover and back, commits never arrived, or our sender crashed the source](failback-loses-commits-made-meanwhile.md)
@@ -463,6 +464,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A cursor kept the current_schema of its declaration](cursor-keeps-the-schema-of-its-declaration.md)
 - Fixed: [A cursor gave the rows of the tenant that was set at its DECLARE](cursor-keeps-the-tenant-of-its-declaration.md)
 - Fixed: [A cursor saw the pool's other queries after SET ROLE](cursor-sees-the-pools-queries-after-set-role.md)
+- Fixed: [A decoder's core dump had other databases' rows and password verifiers](decoder-dumps-core.md)
 - Fixed: [A superuser's decoder passed by the source's event triggers](decoder-passes-by-event-triggers.md)
 - **Open:** [A decoder that loses its disk and its slot, while every replica is away, goes by its flags alone](decoder-that-loses-every-trace-forgets-its-exclusions.md)
 - Fixed: [A search path of the decoder's user refused every other login's queries](decoders-own-settings-refuse-other-logins.md)
