@@ -3,7 +3,7 @@
 //! Invariant: the snapshot is at the end of a record, and every commit up to there is whole in the
 //! store. Small commits are written and published in batches. At a large one the applier waits until
 //! the stagers have staged its spool, compares the checksum with the primary's, and changes one
-//! entry in the transaction table.
+//! entry in the transaction table. Each snapshot has the tables' [balances](freshet_types::balance) as of its commits.
 //!
 //! The exception is one table's [copy](freshet_types::copy), which no other table should wait for. If that is not yet
 //! staged, the applier goes on, and commits it after whichever frame finds it staged. But it waits for the ranges of a fresh
@@ -21,13 +21,15 @@ use freshet_env::WorkerPool;
 use freshet_log::Next;
 use freshet_store::{DeferredCommit, Store};
 use freshet_stream::Stream;
+use freshet_types::balance::{self, Entry};
 use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::showing::Showing;
-use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition, Term, Timestamp, Xid};
+use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition, TableId, Term, Timestamp, Xid};
 use tokio::time::Instant;
 use tracing::info;
 
+use crate::counting;
 use crate::halted_tables::HaltingTables;
 use crate::held_place::HeldPlace;
 use crate::kept_copies::Shelf;
@@ -41,6 +43,7 @@ const BATCH_BYTES: usize = 1 << 20;
 /// Less is not worth waking a worker for: a few hundred small transactions, and a millisecond or two of work.
 const SHARE_BYTES_MIN: u64 = 64 << 10;
 
+/// The store's balances must have been [loaded](freshet_store::Snapshot::load_balances) since any earlier applier.
 pub(crate) async fn apply(
     node: Arc<Node>,
     stream: Stream,
@@ -170,7 +173,11 @@ impl Applier {
                     self.store.begin_term(Term { start, id })?;
                     self.abort_ruled_out(&located).await?;
                 }
+                Record::Commit { changes, .. } if let Some(entries) = balance::entries_in(&changes)? => {
+                    self.take_entries(&entries, end).await?;
+                }
                 Record::Commit { changes, .. } => {
+                    self.store.balances().add_commit(end, &changes)?;
                     assert!(self.batch.last().is_none_or(|(last, _)| *last < start), "commits come in log order");
                     let mark = Showing::of(&changes);
                     self.bytes += changes.len();
@@ -194,6 +201,20 @@ impl Applier {
         if self.bytes >= BATCH_BYTES {
             self.publish().await?;
             tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// A large table of a hidden copy is counted here and now, so that readers can be switched to it.
+    async fn take_entries(&mut self, entries: &[(TableId, Entry)], end: Lsn) -> Result<(), Fault> {
+        self.store.balances().add_entries(end, entries);
+        self.end = end;
+        for &(table, _) in entries.iter().filter(|(_, entry)| *entry == Entry::Copied { is_hidden: true }) {
+            if self.deferred.is_empty() && !self.store.snapshot().is_counted_by_readers(table) {
+                self.publish().await?;
+                let count = self.store.snapshot().count_hidden(table)?;
+                counting::finish(count).await;
+            }
         }
         Ok(())
     }
@@ -312,6 +333,7 @@ impl Applier {
         assert!(self.batch.last().is_none_or(|(start, _)| *start < self.end), "the snapshot ends after whole commits");
         let published = self.store.applied();
         if self.end > published {
+            self.batch.extend(self.store.balances().take_commits(self.end));
             if !self.batch.is_empty() {
                 self.store.announce(self.end)?;
             }

@@ -16,6 +16,7 @@ mod applier;
 mod backlog_limit;
 mod collations;
 mod confirmations;
+mod counting;
 mod directory;
 mod halted_tables;
 mod held_place;

@@ -56,6 +56,7 @@ async fn apply_all(node: &Arc<Node>, stream: &Stream, store: &Store) -> Result<O
     node.activity.lock().awaited = None;
     let (staging, mut tasks) = Staging::start(node, stream, store);
     let (pool, workers) = WorkerPool::start(&node.env, "applier-worker", Priority::Normal);
+    store.snapshot().load_balances()?;
     let applying = applier::apply(node.clone(), stream.clone(), store.clone(), staging, pool);
     tasks.extend(workers);
     tasks.push(node.env.spawn("applier", Priority::Normal, stream.clone().supervise(applying)));

@@ -16,7 +16,7 @@ use freshet_types::{DatabaseId, Lsn, decoder_catalog};
 use tokio::time::Instant;
 
 use crate::node::Node;
-use crate::{source_history, upstreams};
+use crate::{counting, source_history, upstreams};
 
 /// How long after copying a base backup it still keeps a follower waiting for one.
 const CATCHING_UP_MAX: Duration = Duration::from_secs(60);
@@ -59,6 +59,10 @@ impl Service for Node {
             }
             Request::Watch { .. } => {
                 lanes::send_progress_reports(&stream, link, || self.progress_report(&stream)).await
+            }
+            Request::Miscounts { tables, hops } => {
+                counting::report(self, stream.database(), tables, hops).await?;
+                link.sender.send(&Message::Ping).await
             }
             Request::Verify => {
                 let horizon_pin = self.parts.read().store.as_ref().map(Store::horizon_pin).ok_or_else(empty)?;

@@ -73,6 +73,8 @@ impl Node {
             let copied_by = *copied_by.get_or_init(|| store.applied());
             if store.snapshot().lacks_copies_committed_by(copied_by) {
                 (status.ready, status.cause) = (false, Some("it is still storing the rows of a copy".into()));
+            } else if store.snapshot().awaits_counts(copied_by) {
+                (status.ready, status.cause) = (false, Some("it is still counting the rows of a copy".into()));
             }
         }
         status.tables.refused_columns = troubled.into_iter().flat_map(|table| table.refused_columns).collect();

@@ -32,7 +32,7 @@ use crate::node::{Node, Parts};
 use crate::passing::Passing;
 use crate::reads::Reads;
 use crate::staging::Staging;
-use crate::{applier, held_place, offline, readiness, stopgap, upstreams};
+use crate::{applier, counting, held_place, offline, readiness, stopgap, upstreams};
 
 /// A base backup that does not fit is asked for again, since the donor's store shrinks when a job is rolled back.
 const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
@@ -184,6 +184,10 @@ impl Attempt {
             Ok(opened) => opened,
             Err(broken) => return broken,
         };
+        if let Err(fault) = store.snapshot().load_balances() {
+            return fault.into();
+        }
+        store.balances().watch();
         self.node.parts.write().open(&store);
         self.node.source_history.note_store(&store);
 
@@ -193,11 +197,20 @@ impl Attempt {
         self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, pool));
         self.spawn("staleness", &stream, readiness::sample_positions(self.node.clone(), stream.clone(), store.clone()));
         self.spawn("readiness", &stream, readiness::track(self.node.clone(), stream.clone(), store.clone()));
+        let node = self.node.clone();
+        let counter = async {
+            // Behind the built-in primary no table has a balance, and no thread is needed.
+            store.balances().news.notified().await;
+            let counting = stream.clone().supervise(counting::run(node.clone(), stream.database(), store.clone()));
+            self.tasks.push(node.env.spawn("counter", Priority::Staging, counting));
+            std::future::pending().await
+        };
         tokio::select! {
             biased;
             damage = store.damaged() => damage.into(),
             () = stream.failed() => Fault::Stopping.into(),
-            Err(fault) = stopgap::watch_beside(&self.node, &store) => fault.into(),
+            Err(fault) = stopgap::watch_beside(&node, &store) => fault.into(),
+            never = counter => never,
         }
     }
 

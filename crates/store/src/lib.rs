@@ -23,6 +23,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod background;
+mod balances;
 mod catalog;
 mod combine;
 mod cuts;
@@ -55,12 +56,13 @@ mod visibility;
 mod writer;
 mod zones;
 
+pub use balances::{Balances, Standing};
 pub use catalog::TroubledTable;
 pub use engine::EngineKind;
 pub use horizon_pin::HorizonPin;
 pub use maintenance::StoreStatus;
 pub use newest::{Head, Newest, Version};
 pub use segments::fits_in_segment;
-pub use snapshot::Snapshot;
+pub use snapshot::{RowCount, Snapshot};
 pub use store::{Handover, Store, StoreOptions};
 pub use system::{DeferredCommit, Flushed};

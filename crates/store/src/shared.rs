@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshet_types::{Fault, Lsn, TableId, Xid};
 use parking_lot::{Mutex, RwLock};
 
+use crate::balances::Balances;
 use crate::engine::{Access, Cursor, Engine};
 use crate::indexes::Indexes;
 use crate::metadata::{Metadata, MetadataWriter};
@@ -20,6 +21,7 @@ pub struct Shared {
     /// Held while a range of wide rows is split, which reads some of them.
     pub splitting: Mutex<()>,
     pub indexes: Indexes,
+    pub balances: Balances,
 }
 
 /// A cursor, and a transaction table that is no newer than it.

@@ -28,7 +28,7 @@ use crate::system::{self, DeferredCommit, Flushed, Key, Recovered};
 use crate::transactions::TransactionStatus;
 use crate::visibility::Visibility;
 use crate::writer::VersionWriter;
-use crate::{HorizonPin, Newest, Snapshot};
+use crate::{Balances, HorizonPin, Newest, Snapshot};
 
 const ADMISSION_POLL: Duration = Duration::from_millis(2);
 /// No entry is retired in the midst of a vacuum. So bulk writers wait for the next, once the transactions that have ended since
@@ -152,7 +152,8 @@ impl Store {
             ..Metadata::default()
         });
         let indexes = Indexes::open(env, dir, options.memory_bytes)?;
-        let shared = Arc::new(Shared { engine, visibility, metadata, splitting: Mutex::default(), indexes });
+        let (splitting, balances) = Default::default();
+        let shared = Arc::new(Shared { engine, visibility, metadata, splitting, indexes, balances });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
             env: env.clone(),
@@ -354,6 +355,11 @@ impl Store {
     /// `None` if no row has ever been wide.
     pub fn wide_rows(&self) -> Option<Arc<WideRows>> {
         self.0.shared.visibility.wide_rows()
+    }
+
+    /// How many rows each table should have. They are empty until they have been [loaded](Snapshot::load_balances).
+    pub fn balances(&self) -> &Balances {
+        &self.0.shared.balances
     }
 
     pub fn horizon_pin(&self) -> HorizonPin {

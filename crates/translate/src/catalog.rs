@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::access_paths::AccessPaths;
 use super::choices::Choices;
 use super::copies::{Filling, RangedCopy};
+use super::key_orders::KeyOrder;
 use super::lineage::Lineage;
 use super::pgoutput::Oid;
 use super::protections::{KeptOff, Protections};
@@ -108,6 +109,15 @@ pub struct Replicated {
     /// Its last or next copy has all that images have done to its pages, up to here in the WAL of the running server.
     #[serde(default)]
     pub images_covered: Option<Lsn>,
+    /// How the collations of its key have ordered text.
+    #[serde(default)]
+    pub key_orders: Vec<KeyOrder>,
+    /// The file that its key's index had when a replica's rows last did not [add up](freshet_types::balance).
+    #[serde(default)]
+    pub miscounted_key_file: Option<u32>,
+    /// A file of its key's index that is taken for [broken](crate::broken_keys).
+    #[serde(default)]
+    pub distrusted_key_file: Option<u32>,
 }
 
 /// What the replicas hold of a table.
@@ -199,6 +209,9 @@ impl Replicated {
             filling: None,
             tries_among_all: 0,
             images_covered: None,
+            key_orders: Vec::new(),
+            miscounted_key_file: None,
+            distrusted_key_file: None,
         }
     }
 

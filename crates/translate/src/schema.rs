@@ -80,6 +80,12 @@ pub struct KeyHistory {
     /// The indexes that have the `lapsed_files`, each with its tablespace as `pg_class` names it.
     #[serde(default)]
     pub lapsed_indexes: Vec<(Oid, Oid)>,
+    /// The file of the key's index. `None` if there is no key, or an earlier release has stored the schema.
+    #[serde(default)]
+    pub file: Option<u32>,
+    /// The collations by which that index orders its columns.
+    #[serde(default)]
+    pub collations: Vec<Oid>,
 }
 
 /// The index of a table's key, which is on but may not have checked every row.

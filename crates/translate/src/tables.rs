@@ -32,7 +32,7 @@ use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
 use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
 use super::changing_rights::ChangingRights;
-use super::copies::{Filling, Lack, RangedCopy};
+use super::copies::{Counts, Filling, Lack, RangedCopy};
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::{ColumnNumber, MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::Sequencer;
@@ -48,6 +48,7 @@ const COMING_COPIES_MAX: usize = 64;
 pub struct Tables {
     /// Those that have one snapshot.
     copies: FxHashMap<Oid, TableCopy>,
+    pub counts: Counts,
     /// The tables whose next copies must have one snapshot, because ranges have failed.
     unfit_for_ranges: FxHashSet<Oid>,
     /// The ids that these tables' next copies will fill.
@@ -81,6 +82,7 @@ impl Default for Tables {
         let (copies, coming_copies, unwritten, published_from_birth) = Default::default();
         Tables {
             copies,
+            counts: Counts::default(),
             unfit_for_ranges: FxHashSet::default(),
             coming_copies,
             unwritten,
@@ -402,10 +404,16 @@ impl Tables {
         Some((table, table.id))
     }
 
-    /// Starts again each copy of a table that the transaction has written, if that may have its rows twice.
+    /// Tells each copy of a table that the transaction has written. One starts again if it may have its rows twice.
     pub(super) fn check_copies(&mut self, log: &mut Sequencer, committing: &mut Transaction, commit_start: Lsn) {
         let was_streamed = committing.commit_start.replace(commit_start).is_none();
         for &oid in &committing.written {
+            if let Some(table) = log.catalog().tables.get(&oid).filter(|table| !table.schema.key.is_empty())
+                && let Some(copy) = table.ranged_copy()
+            {
+                copy.after_write().into_iter().for_each(|copy| self.save_ranges(log, oid, copy));
+                self.counts.discount(log, oid, committing, commit_start);
+            }
             let Some(TableCopy { snapshot, .. }) = self.copies.get(&oid) else { continue };
             let may_have_gone_out = was_streamed
                 && snapshot.sees(committing.id, Lsn::ZERO..=Lsn::MAX) != Some(true)
@@ -474,6 +482,7 @@ impl Tables {
 
     fn renew(&mut self, log: &mut Sequencer, oid: Oid) -> TableId {
         self.copies.remove(&oid);
+        self.counts.end(oid);
         let id = self.coming_copies.remove(&oid).unwrap_or_else(|| log.new_table_id());
         let table = table_mut(log, oid);
         (table.id, table.filling) = (id, None);
@@ -580,6 +589,7 @@ impl Tables {
     /// about this many `bytes` on the source.
     pub fn finish_copy(&mut self, log: &mut Sequencer, oid: Oid, bytes: u64) {
         self.copies.remove(&oid);
+        self.counts.end(oid);
         self.unwritten.remove(&oid);
         self.unfit_for_ranges.remove(&oid);
         let table = table_mut(log, oid);
@@ -614,6 +624,12 @@ impl Tables {
     pub fn set_aside(&mut self, log: &mut Sequencer, oid: Oid, obstacle: Obstacle) {
         self.give_up_rows(log, oid, Rows::Unfit(obstacle));
         log.commit_catalog();
+    }
+
+    /// Gives up the rows of a table whose next copy would fare no better, until it has been written or altered.
+    pub(super) fn set_aside_until_written(&mut self, log: &mut Sequencer, oid: Oid, obstacle: Obstacle) {
+        self.unwritten.insert(oid);
+        self.set_aside(log, oid, obstacle);
     }
 
     /// Says why the table waits, unless it has been published since.

@@ -166,9 +166,7 @@ pub trait View: Send + Sync {
 
     /// What its catalog row says, unless this node has yet to stage the table's copy.
     fn state_of(&self, table: &Table) -> SqlResult<TableState> {
-        let is_late = table.state == TableState::Streaming && self.is_being_copied(table.id)?;
-        let late = || TableState::Copying { reason: "this replica is still storing its rows".into() };
-        Ok(if is_late { late() } else { table.state.clone() })
+        table.state.unless_late(|| self.is_being_copied(table.id))
     }
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>>;

@@ -5,6 +5,7 @@
 //! stored has a [`Format`].
 
 pub mod access_paths;
+pub mod balance;
 pub mod cell;
 pub mod change;
 pub mod columnar;

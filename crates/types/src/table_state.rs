@@ -76,6 +76,13 @@ impl TableState {
         if let TableState::SetAside { remedy, .. } = self { Some(remedy) } else { None }
     }
 
+    /// This state, unless the stream has the table whole and the replica still `lacks_rows` of its copy.
+    #[inline]
+    pub fn unless_late(&self, lacks_rows: impl FnOnce() -> SqlResult<bool>) -> SqlResult<TableState> {
+        let late = || TableState::Copying { reason: "this replica is still storing its rows".into() };
+        Ok(if *self == TableState::Streaming && lacks_rows()? { late() } else { self.clone() })
+    }
+
     /// The error is `55006` if waiting will help, and `55000` if it will not.
     pub fn check_streaming(&self, table: &str) -> SqlResult<()> {
         let passing = |what| SqlError::new(SqlState::OBJECT_IN_USE, format!("table {table} is being {what}"));

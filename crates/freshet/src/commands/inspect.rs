@@ -189,9 +189,10 @@ fn describe_kept(kept: &[freshet_types::Xid]) -> String {
 }
 
 /// A log may not hold the definitions of the tables in it, so a row is shown as its bare values.
-fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<String> {
+fn describe_change(change @ Change { op, table, key, row }: Change) -> anyhow::Result<String> {
     let is_catalog = table == TableId::CATALOG;
     Ok(match op {
+        _ if freshet_types::balance::has_entries(&change) => "The balances of tables".into(),
         _ if table == SourcePosition::TABLE && key != SourcePosition::KEY => "The decoder's catalog".into(),
         Op::Update if table == SourcePosition::TABLE => {
             let at = SourcePosition::from_row(row).context("a source position does not decode")?.passed;

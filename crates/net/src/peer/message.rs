@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_types::{DatabaseId, Frame, History, Lsn, Table, Tip, Xid};
+use freshet_types::{DatabaseId, Frame, History, Lsn, Table, TableId, Tip, Xid};
 use serde::{Deserialize, Serialize};
 
 use super::partner::{PartnerReply, PartnerRequest};
@@ -59,6 +59,12 @@ pub enum Request {
     Protections,
     /// [`Message::RoleNames`] in both directions, for as long as the link lasts.
     RoleNames,
+    /// A replica's rows of these tables do not [add up](freshet_types::balance). Each node passes this on toward the
+    /// active decoder of PostgreSQL, and answers [`Message::Ping`].
+    Miscounts {
+        tables: Vec<TableId>,
+        hops: u8,
+    },
 }
 
 impl Request {

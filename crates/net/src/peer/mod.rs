@@ -10,7 +10,7 @@ mod stripes;
 use std::time::Duration;
 
 use freshet_env::{Connection, Env};
-use freshet_types::{DatabaseId, Fault, Tip};
+use freshet_types::{DatabaseId, Fault, TableId, Tip};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Reach, Refusal, Request, WalReader};
 pub use partner::{PartnerReply, PartnerRequest};
@@ -142,4 +142,17 @@ pub async fn ask_position(
             (other, _) => return Err(Broken::unexpected(&other)),
         }
     }
+}
+
+/// Sends [`Request::Miscounts`], which may be passed on `hops` times.
+pub async fn report_miscounts(
+    env: &Env,
+    address: &str,
+    database: DatabaseId,
+    tables: Vec<TableId>,
+    hops: u8,
+) -> Result<(), Broken> {
+    let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the upstreams form a loop with no decoder".into()))?;
+    let (mut link, _) = dial(env, address, Some(database), Request::Miscounts { tables, hops }).await?;
+    link.receiver.receive(2 * STALE_AFTER).await.map(drop)
 }

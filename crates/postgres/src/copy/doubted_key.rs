@@ -34,5 +34,8 @@ pub(super) fn obstacle(table: &TableSchema, probed: Option<&Datum>) -> Obstacle 
         Some(Datum::Text(index)) => format!("run REINDEX INDEX {}", String::from_utf8_lossy(index)),
         _ => format!("run REINDEX TABLE {}", sql_name(table)),
     };
-    Obstacle { reason: "the index of its key may have been switched off, so rows may share a key".into(), remedy }
+    Obstacle {
+        reason: "the index of its key may have been switched off or broken, so rows may share a key".into(),
+        remedy,
+    }
 }

@@ -46,8 +46,12 @@ pub(crate) enum Copied {
     /// Comes before any rows, with the bytes of the pages that will be read. The measure is that of an [`Extent::Measure`].
     Measured(Measure, u64),
     Rows(Run),
-    /// So many more bytes of those pages have been read.
-    Read(u64),
+    /// So many more bytes of those pages have been read, in which the table had so many rows.
+    Read {
+        table: Oid,
+        file_bytes: u64,
+        rows: u64,
+    },
     /// The table's rows so far are of no use, and some more may follow.
     Failed(Oid, Failure),
     /// It has a mark if the [`Site`] has a session.
@@ -259,12 +263,16 @@ impl Work {
     async fn read_stretches(&self, reader: &mut Reader<'_>) -> Result<()> {
         let next_stretch = || self.stretches.lock().pop_front();
         while let Some(stretch) = next_stretch() {
-            if !stretch.target.has_failed.load(Relaxed)
-                && let Err(failure) = reader.read(&stretch).await?
-            {
-                self.fail(&stretch.target, failure).await;
+            let mut rows = 0;
+            if !stretch.target.has_failed.load(Relaxed) {
+                let is_count = stretch.target.extent == Extent::Count;
+                match if is_count { reader.count(&stretch).await? } else { reader.read(&stretch).await? } {
+                    Ok(found) => rows = found,
+                    Err(failure) => self.fail(&stretch.target, failure).await,
+                }
             }
-            self.send(Copied::Read((stretch.pages.end - stretch.pages.start) * reader.begun.page_bytes)).await;
+            let file_bytes = (stretch.pages.end - stretch.pages.start) * reader.begun.page_bytes;
+            self.send(Copied::Read { table: stretch.target.schema.oid, file_bytes, rows }).await;
         }
         Ok(())
     }

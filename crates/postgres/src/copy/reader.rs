@@ -99,6 +99,8 @@ pub(super) struct Begun {
 struct Answer {
     /// The size of the table's file. `None` if the table was never locked and found unchanged.
     file_bytes: Option<u64>,
+    /// The answer of an [`Extent::Count`].
+    count: Option<u64>,
     rows: usize,
     bytes: usize,
     /// The `ctid` of the last row that was kept.
@@ -193,21 +195,33 @@ impl<'a> Reader<'a> {
         Ok(answer.map(|answer| answer.file_bytes.unwrap_or(0) / self.begun.page_bytes))
     }
 
-    pub async fn read(&mut self, Stretch { target, pages }: &Stretch) -> Result<Result<(), Failure>> {
+    /// How many rows the stretch has. Each query takes fewer pages, if the last was too slow.
+    pub async fn count(&mut self, Stretch { target, pages }: &Stretch) -> Result<Result<u64, Failure>> {
+        let (mut first, mut pages_max, mut rows) = (pages.start, pages.end - pages.start, 0);
+        while first < pages.end {
+            let (name, end) = (sql_name(&target.schema), pages.end.min(first + pages_max));
+            let select = format!("SELECT count(*) FROM ONLY {name} WHERE ctid > '({first},0)' AND ctid < '({end},0)'");
+            match self.ask_until_heard(target, (if pages_max > 1 { STATEMENT_TIMEOUT } else { "" }, &select)).await? {
+                Ok(Answer { count: Some(count), .. }) => (first, rows, pages_max) = (end, rows + count, pages_max * 2),
+                Ok(_) => pages_max = (end - first).div_ceil(4),
+                Err(failure) => return Ok(Err(failure)),
+            }
+            pages_max = pages_max.min(pages.end - pages.start);
+        }
+        Ok(Ok(rows))
+    }
+
+    /// Sends the stretch's rows, and returns their number.
+    pub async fn read(&mut self, Stretch { target, pages }: &Stretch) -> Result<Result<u64, Failure>> {
         let select = format!("SELECT {} FROM ONLY {}", columns::list(&target.schema), sql_name(&target.schema));
         let printing = guard::usual_printing(&target.schema, self.transcoder.is_some());
         let rest = format!("ctid < '({},0)' {} AND {printing}", pages.end, self.recency(&target.extent));
-        let mut last = format!("({},0)", pages.start);
+        let (mut last, mut rows) = (format!("({},0)", pages.start), 0);
         loop {
             let limit = if self.limit.0 == target.schema.oid { self.limit.1 } else { ROWS_FIRST };
             let (after, timeout) = (escape_literal(&last), if limit > 1 { STATEMENT_TIMEOUT } else { "" });
             let query = (timeout, &*format!("{select} WHERE ctid > {after} AND {rest} LIMIT {limit}"));
-            let mut answer = self.ask(target, query).await;
-            if matches!(answer, Err(Interruption::Reconnect(_))) && self.work.snapshots != Snapshots::Held {
-                let wide_turn = self.wide_turn.take();
-                *self = Reader { wide_turn, ..Reader::connect(self.work).await? };
-                answer = self.ask(target, query).await;
-            }
+            let answer = self.ask_until_heard(target, query).await;
             let wide_turn = self.wide_turn.take();
             self.scratch.trim();
             let mut answer = match answer? {
@@ -226,8 +240,9 @@ impl<'a> Reader<'a> {
             if answer.has_met_wide_row || answer.has_wide_row && answer.rows == limit {
                 self.wide_turn = WIDE_TURN.acquire().await.ok();
             }
+            rows += answer.rows as u64;
             if answer.rows < limit && !answer.is_cut_short {
-                return Ok(Ok(()));
+                return Ok(Ok(rows));
             }
             let fitting = answer.rows * ANSWER_BYTES_MAX.min(self.work.site.share_bytes / 2) / answer.bytes.max(1);
             let most = if answer.is_cut_short { limit / 2 } else { limit * 4 };
@@ -250,6 +265,17 @@ impl<'a> Reader<'a> {
             }
             _ => String::new(),
         }
+    }
+
+    /// As [`Reader::ask`], and once more on a new connection if the server has hung up.
+    async fn ask_until_heard(&mut self, target: &Target, query: Query<'_>) -> Result<Result<Answer, Failure>> {
+        let answer = self.ask(target, query).await;
+        if !matches!(answer, Err(Interruption::Reconnect(_))) || self.work.snapshots == Snapshots::Held {
+            return answer;
+        }
+        let wide_turn = self.wide_turn.take();
+        *self = Reader { wide_turn, ..Reader::connect(self.work).await? };
+        self.ask(target, query).await
     }
 
     /// Runs the query with the table locked. It may wait long for the lock, but holds no other meanwhile.
@@ -353,7 +379,7 @@ impl<'a> Reader<'a> {
             currency::hold_for(table)
         );
         // A transcoder takes every value for text.
-        let is_all_text = select.is_empty() || self.transcoder.is_some();
+        let is_all_text = select.is_empty() || self.transcoder.is_some() || target.extent == Extent::Count;
         let are_binary = if is_all_text { Vec::new() } else { columns::are_binary(table) };
         // So that `pg_stat_activity` shows what an idle reader is working on. A line's end would end
         // the comment, and it must be ASCII, since the query may have changed `client_encoding`.
@@ -442,12 +468,9 @@ impl Answer {
     fn take(&mut self, target: &Target, tag: u8, body: &[u8], scratch: &mut Scratch) -> Result<()> {
         match (tag, self.file_bytes) {
             _ if self.failure.is_some() => {}
-            (b'D', None) => {
-                let json =
-                    data_row(body)?.first().and_then(|it| if let Datum::Text(json) = it { Some(*json) } else { None });
-                let bytes = json.and_then(|json| serde_json::from_slice(json).ok());
-                self.file_bytes = Some(bytes.ok_or(Malformed("a table has no size"))?);
-            }
+            (b'D', None) => self.file_bytes = Some(number_in(body)?),
+            (b'D', Some(_)) if target.extent == Extent::Count => self.count = Some(number_in(body)?),
+            _ if target.extent == Extent::Count => {}
             (b'T', Some(_)) if !columns::are_described(body, &target.schema)? => {
                 self.fail(Failure::Altered("its columns were changed".into()));
             }
@@ -502,6 +525,12 @@ impl Answer {
     fn fail(&mut self, failure: Failure) {
         self.failure.get_or_insert(failure);
     }
+}
+
+/// The only item of a row that has a table's size or count.
+fn number_in(body: &[u8]) -> Result<u64> {
+    let text = data_row(body)?.first().and_then(|it| if let Datum::Text(text) = it { Some(*text) } else { None });
+    Ok(text.and_then(|text| serde_json::from_slice(text).ok()).ok_or(Malformed("a table has no size"))?)
 }
 
 fn locked() -> Failure {

@@ -64,6 +64,15 @@ impl Service for Node {
                 let position = peer::ask_position(&self.shell.env, active, database, tip, hops, reach, relay).await?;
                 link.sender.send(&Message::Tip(position)).await
             }
+            Request::Miscounts { tables, hops } => {
+                match &followed {
+                    Some(active) => {
+                        peer::report_miscounts(&self.shell.env, active, stream()?.database(), tables, hops).await?;
+                    }
+                    None => self.status.miscounts.lock().extend(tables),
+                }
+                link.sender.send(&Message::Ping).await
+            }
             Request::Verify | Request::Recopy(_) if let Some(active) = &followed => {
                 Err(Broken::Peer(format!("it stands by; ask the active decoder, at {active}")))
             }

@@ -65,7 +65,7 @@ impl Node {
         let (mut summed, mut scratch) = Default::default();
         loop {
             match copier.next().await? {
-                Copied::Measured(..) | Copied::Read(_) => {}
+                Copied::Measured(..) | Copied::Read { .. } => {}
                 Copied::Rows(run) => positioned(Lsn::ZERO, &run.unpack()?).try_for_each(|change| {
                     change.and_then(|(_, change)| add_row(&mut summed, table, (change.key, change.row), &mut scratch))
                 })?,

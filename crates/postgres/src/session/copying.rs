@@ -144,6 +144,7 @@ async fn make_slot(
     *log.overrides_mut() = overrides;
     log.tell_rights(&rights, &rights.changed);
     log.mark_change();
+    settings.iter().for_each(|settings| _ = log.learn_orders(&settings.collations));
     let xid = log.begin();
     log.catalog_changes().into_iter().for_each(|run| log.add_run(xid, run));
     settings.inspect(|settings| log.add_settings(xid, settings));

@@ -107,9 +107,11 @@ impl Streaming<'_> {
                 Ok(())
             };
             self.outlet.meanwhile(&mut self.translator.log, input).await??;
-            if let Some(settings) = settings {
-                self.translator.log.commit_settings(&settings);
-                are_roles_overdue = false;
+            are_roles_overdue &= settings.is_none();
+            let miscounts = std::mem::take(&mut *self.session.status.miscounts.lock());
+            let taken = settings.map_or(Ok(()), |settings| self.translator.take_settings(&settings));
+            if let Err(why) = taken.and(self.translator.take_miscounts(&miscounts)) {
+                return self.outlet.send(&mut self.translator.log).await.and(Err(why));
             }
             if !batch.is_empty() && self.session.status.roles_deadline.is_missed() && !are_roles_overdue {
                 are_roles_overdue = true;

@@ -2,6 +2,7 @@
 
 mod columns;
 mod copies;
+mod count;
 mod decoded;
 mod dropped_columns;
 mod marks;
@@ -15,10 +16,11 @@ use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::{Finder, Scan, View, Zone};
 use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
 use freshet_types::memo::Memo;
-use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
+use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, TableState, WideRows, Xid};
 
 use self::columns::{SnapshotColumns, UnorderedColumns};
 pub(crate) use self::copies::{Copies, tables_being_copied};
+pub use self::count::RowCount;
 use self::decoded::decode_shared;
 pub(crate) use self::marks::{Marks, keep_marking};
 use self::probe::{Prober, Sources};
@@ -42,6 +44,8 @@ pub struct Snapshot {
     shared: Arc<Shared>,
     pin: Arc<SnapshotPin>,
     own: Option<Arc<Own>>,
+    /// It serves a [count](RowCount), which needs no values and leaves no trace of a report.
+    is_counting: bool,
 }
 
 /// A transaction's view of its own writes. Later cuts, and its end, do not change it.
@@ -67,11 +71,11 @@ fn is_visible(version: &Stored, status: VersionStatus, lsn: Lsn, own: Option<&Ow
 
 impl Snapshot {
     pub(crate) fn new(shared: Arc<Shared>) -> Snapshot {
-        Snapshot { pin: shared.visibility.readers.pin(), shared, own: None }
+        Snapshot { pin: shared.visibility.readers.pin(), shared, own: None, is_counting: false }
     }
 
     pub(crate) fn pinned(shared: Arc<Shared>, pin: Arc<SnapshotPin>) -> Snapshot {
-        Snapshot { shared, pin, own: None }
+        Snapshot { shared, pin, own: None, is_counting: false }
     }
 
     /// Also shows the versions that `xid` staged at positions before `before`, and has not cut by now.
@@ -81,7 +85,7 @@ impl Snapshot {
         let hold = transactions.load().get(xid).map(|transaction| transaction.hold());
         let own = hold.zip(transactions.load().get(xid).cloned());
         let own = own.map(|(_hold, transaction)| Arc::new(Own { xid, before, transaction, _hold }));
-        Snapshot { shared: self.shared.clone(), pin: self.pin.clone(), own }
+        Snapshot { shared: self.shared.clone(), pin: self.pin.clone(), own, is_counting: false }
     }
 
     /// Reads all the store's files, to check their checksums. Blocks.
@@ -91,7 +95,9 @@ impl Snapshot {
 
     /// Says that a large scan has had to take this many of the table's rows one by one, and not from segments.
     pub fn note_rows_scanned(&self, table: TableId, rows: u64) {
-        self.shared.note_rows_scanned(table, rows);
+        if !self.is_counting {
+            self.shared.note_rows_scanned(table, rows);
+        }
     }
 
     fn read(&self, access: Access) -> VersionCursor {
@@ -206,6 +212,14 @@ impl Snapshot {
         self.row_through(&mut self.read(Access::Row), &mut target)
     }
 
+    #[inline]
+    fn state_with_count(&self, table: &Table, has_tried_count: bool) -> SqlResult<TableState> {
+        Ok(match table.state.unless_late(|| self.is_being_copied(table.id))? {
+            TableState::Streaming => self.doubt_of_rows(table.id, has_tried_count).unwrap_or_default(),
+            state => state,
+        })
+    }
+
     /// The tables that are being copied, and the transactions that do it.
     pub(crate) fn copies(&self) -> Result<&Copies, Fault> {
         let known = &self.pin.definitions.copies;
@@ -245,6 +259,17 @@ impl View for Snapshot {
 
     fn is_being_copied(&self, table: TableId) -> SqlResult<bool> {
         Ok(self.copies()?.contains(self, table)?)
+    }
+
+    fn state_of(&self, table: &Table) -> SqlResult<TableState> {
+        self.state_with_count(table, false)
+    }
+
+    fn check_available(&self, table: &Table) -> SqlResult<()> {
+        if table.state == TableState::Streaming {
+            self.count_if_due(table.id)?;
+        }
+        self.state_with_count(table, true)?.check_streaming(&table.name)
     }
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {

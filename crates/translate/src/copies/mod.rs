@@ -10,8 +10,10 @@
 //! The first copy and a fresh copy are [just that, for every table](all).
 
 mod all;
+mod counts;
 mod ranged;
 
+pub use counts::Counts;
 use freshet_types::wire::Cursor;
 use freshet_types::{Change, Op, Run, TableId, Xid, copy};
 pub use ranged::{Extent, Lack, Measure, RangedCopy};

@@ -1,7 +1,7 @@
 //! The progress of one table's copy in ranges of pages, as a pure state machine.
 //!
 //! ```text
-//! a new id → the writers of that moment end → measured → every range kept → swept → whole
+//! a new id → the writers of that moment end → measured → every range kept → swept → counted → whole
 //! ```
 //!
 //! Every change since the table got its id is streamed, and ranks above every copied row. So it
@@ -27,6 +27,8 @@ pub enum Extent {
     Sweep {
         oldest_xid: u64,
     },
+    /// No rows, but their [number](super::Counts), under one snapshot.
+    Count,
     /// All rows, under one snapshot. A copy in ranges never asks for this.
     Table,
 }
@@ -55,6 +57,8 @@ pub struct RangedCopy {
     /// In order, and none is empty.
     pages_left: Vec<Range<u64>>,
     needs_sweep: bool,
+    #[serde(default)]
+    needs_count: bool,
 }
 
 impl RangedCopy {
@@ -64,7 +68,8 @@ impl RangedCopy {
             return under_way.is_empty().then_some(Extent::Measure);
         };
         if self.pages_left.is_empty() {
-            return (self.needs_sweep && under_way.is_empty()).then_some(Extent::Sweep { oldest_xid });
+            let last = if self.needs_sweep { Extent::Sweep { oldest_xid } } else { Extent::Count };
+            return (!self.is_whole() && under_way.is_empty()).then_some(last);
         }
         let mut free = self.pages_left.clone();
         for extent in under_way {
@@ -87,7 +92,8 @@ impl RangedCopy {
         match extent {
             Extent::Pages(pages) => remove(&mut self.pages_left, pages),
             Extent::Sweep { .. } => self.needs_sweep = false,
-            Extent::Measure | Extent::Table => unreachable!("only ranges and sweeps bring rows"),
+            Extent::Count => self.needs_count = false,
+            Extent::Measure | Extent::Table => unreachable!("a measure is kept apart, and no copy in ranges reads all"),
         }
     }
 
@@ -99,7 +105,14 @@ impl RangedCopy {
     #[must_use]
     pub fn supply(&mut self, lack: Lack) -> bool {
         self.needs_sweep |= !self.are_ranges_kept();
-        lack == Lack::AtOwnKey || self.is_whole()
+        lack == Lack::AtOwnKey || self.has_all_rows()
+    }
+
+    /// The copy as it is once a write of a table with a key has committed. `None` if that changes nothing.
+    ///
+    /// No range sees a commit that comes after all are kept, so their rows then still add up to a count.
+    pub fn after_write(&self) -> Option<RangedCopy> {
+        (!self.needs_count && !self.are_ranges_kept()).then(|| RangedCopy { needs_count: true, ..self.clone() })
     }
 
     /// Has the copy end with a sweep whatever is streamed, so that it reads every row at least once.
@@ -120,6 +133,10 @@ impl RangedCopy {
 
     /// Whether the kept pieces and the stream add up to the table.
     pub fn is_whole(&self) -> bool {
+        self.has_all_rows() && !self.needs_count
+    }
+
+    fn has_all_rows(&self) -> bool {
         self.are_ranges_kept() && !self.needs_sweep
     }
 

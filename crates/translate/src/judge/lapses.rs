@@ -10,6 +10,8 @@
 //! alone proves nothing: `VACUUM FULL` and `CLUSTER` build one without the check
 //! (`finish_heap_swap`), and `SET TABLESPACE` copies the old one.
 //!
+//! An index also lapses if it is [distrusted](crate::broken_keys) for what the catalog does not show.
+//!
 //! Plain DDL that is undone again can look like such an edit. So where a table would be set aside
 //! for it, the index stays its key, but a [doubted](TableSchema::doubted_key) one that copies check.
 
@@ -17,6 +19,7 @@ use super::{Judge, Judging};
 use crate::pgoutput::{Oid, SourceXid};
 use crate::schema::{ColumnNumber, IndexRow, KeyHistory, TableSchema};
 use crate::snapshot::precedes;
+use crate::system_catalog::View;
 use crate::system_catalog::rows::{PgClass, PgIndex};
 
 /// What a table's last judgement has found of its key.
@@ -102,7 +105,7 @@ fn may_be_by_new_identity(table: &PgClass, index: &PgIndex, all: &[PgIndex]) -> 
 }
 
 /// What the next judgement must know of a table's indexes.
-pub(super) fn key_history(key: Option<&PgIndex>, indexes: &[PgIndex], lapsed: &[PgClass]) -> KeyHistory {
+pub(super) fn key_history(view: View, key: Option<&PgIndex>, indexes: &[PgIndex], lapsed: &[PgClass]) -> KeyHistory {
     let could_be_key =
         |it: &&PgIndex| it.indisunique && it.indisvalid && it.indimmediate && !it.indpred.0 && !it.indkey.contains(&0);
     KeyHistory {
@@ -110,6 +113,8 @@ pub(super) fn key_history(key: Option<&PgIndex>, indexes: &[PgIndex], lapsed: &[
         lapsed_files: lapsed.iter().map(|index| index.relfilenode).collect(),
         other_indexes: indexes.iter().filter(could_be_key).filter(|&it| Some(it) != key).map(index_row).collect(),
         lapsed_indexes: lapsed.iter().map(|index| (index.oid, index.reltablespace)).collect(),
+        file: key.and_then(|key| view.get::<PgClass>(key.indexrelid)).map(|class| class.relfilenode),
+        collations: key.iter().flat_map(|key| &key.indcollation).copied().filter(|&oid| oid != 0).collect(),
     }
 }
 
@@ -119,7 +124,7 @@ fn index_row(index: &PgIndex) -> IndexRow {
 }
 
 impl Judge {
-    /// Notes that a unique index of the table has been switched off while it had this file.
+    /// Notes that a unique index of the table has been switched off, or found broken, while it had this file.
     pub fn note_lapse(&mut self, table: Oid, file: u32) {
         self.precedent.keys.entry(table).or_default().history.lapsed_files.push(file);
     }

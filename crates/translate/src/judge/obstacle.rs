@@ -158,7 +158,10 @@ impl Checks<'_> {
             |oid| table.indexes.iter().any(|it| it.indexrelid == oid && (it.indisprimary || it.indisreplident));
         if let Some(index) = table.lapsed.iter().find(|index| is_identity(index.oid)) {
             let remedy = format!("run REINDEX INDEX {}", self.judging.name_of(index));
-            return fail("the index of its key has been switched off, so rows may share a key", remedy);
+            return fail(
+                "the index of its key has been switched off or may be broken, so rows may share a key",
+                remedy,
+            );
         }
         if table.indexes.iter().any(|index| index.indisprimary && table.can_identify(index, index.key_columns())) {
             return fail("it does not log its primary key", format!("run ALTER TABLE {name} REPLICA IDENTITY DEFAULT"));

@@ -226,7 +226,7 @@ impl Judging<'_> {
             storage: (reads_wal && has_rows(class)).then(storage),
             is_materialized_view,
             key_history: match has_rows(class) {
-                true => key_history(table.key.as_ref(), &table.indexes, &table.lapsed),
+                true => key_history(self.view, table.key.as_ref(), &table.indexes, &table.lapsed),
                 false => KeyHistory::default(),
             },
         }

@@ -231,7 +231,7 @@ impl Decoder {
         for copy in [&mut self.attempt.copy, &mut self.attempt.forgetful_copy] {
             match extent {
                 Extent::Measure => copy.keep_measure(Measure { pages: pages.into(), oldest_xid: oldest_xid.into() }),
-                Extent::Pages(_) | Extent::Sweep { .. } => copy.keep(&extent),
+                Extent::Pages(_) | Extent::Sweep { .. } | Extent::Count => copy.keep(&extent),
                 Extent::Table => self.replica.has_ended = true,
             }
         }
@@ -295,7 +295,7 @@ impl Piece {
         for &(place, row, writer) in source.read(&self.snapshot) {
             let key = source.identity.key((place, row));
             let is_wanted = match &self.extent {
-                Extent::Measure => false,
+                Extent::Measure | Extent::Count => false,
                 Extent::Pages(pages) => pages.contains(&place.page.into()),
                 Extent::Sweep { oldest_xid } => u64::from(writer) >= *oldest_xid,
                 Extent::Table => place.page < self.pages,

@@ -114,6 +114,8 @@ pub(crate) struct CatalogPoller<'a> {
     has_stream: bool,
     /// The columns that a later stream than ours has kept off. The first reading takes them into `tables`.
     inherited: KeptOff,
+    /// Each table whose key's index is taken for broken, with that index's file.
+    distrusted_files: Vec<(Oid, u32)>,
     rows: RowWatch,
     /// `None` until a connection's first reading.
     judge: Option<Judge>,
@@ -195,6 +197,7 @@ impl<'a> CatalogPoller<'a> {
             publication: known.publication,
             has_stream: known.is_whole,
             inherited: known.kept_off_before.clone().without_tables(),
+            distrusted_files: known.distrusted_files(),
             rows,
             judge: None,
             tables: ChosenTables::of(known),
@@ -383,7 +386,8 @@ impl<'a> CatalogPoller<'a> {
             columns.merge(KeptOff::among(self.tables.schemas.borrow().values(), &source.choices()));
             let keys = self.tables.schemas.borrow().iter().map(|(&oid, schema)| (oid, FormerKey::of(schema))).collect();
             let precedent = Precedent { columns, is_complete: self.has_stream, keys };
-            let judge = catalog::new_judge(sql, source, precedent).await?;
+            let mut judge = catalog::new_judge(sql, source, precedent).await?;
+            self.distrusted_files.iter().for_each(|&(table, file)| judge.note_lapse(table, file));
             self.undelivered_rights.extend(self.rights.compare_all(&judge, self.rows.view()));
             let mut affected = self.judge.insert(judge).all(self.rows.view());
             affected.extend(self.tables.oids());

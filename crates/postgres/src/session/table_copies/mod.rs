@@ -112,7 +112,8 @@ impl<'a> TableCopies<'a> {
         let piece = &mut self.pieces[place];
         match copied {
             Ok(Copied::Measured(measure, file_bytes)) => (piece.measure, piece.file_bytes) = (measure, file_bytes),
-            Ok(Copied::Read(file_bytes)) => {
+            Ok(Copied::Read { table, file_bytes, rows }) => {
+                *piece.row_counts.entry(table).or_default() += rows;
                 piece.read_bytes += file_bytes;
                 self.moved_at = Instant::now();
             }
@@ -320,10 +321,16 @@ impl<'a> TableCopies<'a> {
             let Some(extent) = copy.next(&Vec::from_iter(own.map(|piece| &piece.extent)), range_pages) else { return };
             let (member, schema) = (Member { id: table.id, version: table.version, bytes }, table.schema.clone());
             let mut target = Target::new(table.id, table.schema.clone(), extent.clone());
-            let reading = if let Extent::Sweep { .. } = extent {
+            let reading = if let Extent::Sweep { .. } | Extent::Count = extent {
                 let readers = pace.readers - self.large_readers();
                 match self.take_snapshot().await {
-                    Ok((held, _)) => self.read_at(held, vec![target], Some(readers)),
+                    Ok((held, snapshot)) => {
+                        if extent == Extent::Count && !translator.begin_count(oid, snapshot) {
+                            self.queue.put_off(oid, RETRY_PAUSE_MIN);
+                            return self.release(held.holder).await;
+                        }
+                        self.read_at(held, vec![target], Some(readers))
+                    }
                     Err(why) => {
                         self.queue.put_off(oid, RETRY_PAUSE_MIN);
                         let Translator { log, tables, .. } = translator;

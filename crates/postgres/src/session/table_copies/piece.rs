@@ -7,6 +7,7 @@ use freshet_translate::Translator;
 use freshet_translate::copies::{CopiedRows, Extent, Measure};
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
+use freshet_types::balance::Entry;
 use freshet_types::{Lsn, TableId};
 use tokio::time::Instant;
 
@@ -24,6 +25,8 @@ pub(super) struct Piece {
     /// The part of its tables that it stands for, in the progress of the copy.
     share: f64,
     pub rows: CopiedRows,
+    /// How many rows it has found in each table.
+    pub row_counts: BTreeMap<Oid, u64>,
     pub began: Instant,
     pub reading: Option<Reading>,
     pub measure: Measure,
@@ -61,6 +64,7 @@ impl Piece {
         Piece {
             extent: Extent::Table,
             rows: CopiedRows::new(members.values().map(|member| member.id).collect()),
+            row_counts: BTreeMap::new(),
             members,
             schema: None,
             checked_at: None,
@@ -85,7 +89,7 @@ impl Piece {
 
     /// Whether all its rows are read under one snapshot, which it has from its start.
     pub fn has_one_snapshot(&self) -> bool {
-        matches!(self.extent, Extent::Table | Extent::Sweep { .. })
+        matches!(self.extent, Extent::Table | Extent::Sweep { .. } | Extent::Count)
     }
 
     /// Of its whole tables.
@@ -106,6 +110,9 @@ impl Piece {
 
     /// Drops the tables whose copies have been given up, or no longer fit it.
     pub fn forget_void_members(&mut self, Translator { log, tables, .. }: &Translator) {
+        if self.extent == Extent::Count {
+            self.members.retain(|&oid, _| tables.counts.has(oid));
+        }
         if self.checked_at.replace(log.catalog_version()) == Some(log.catalog_version()) {
             return;
         }
@@ -131,8 +138,13 @@ impl Piece {
 
     /// Commits its rows, and the progress that they make. Returns the tables that need no further piece.
     pub fn keep(self, Translator { log, tables, .. }: &mut Translator) -> BTreeMap<Oid, Member> {
+        // A sweep reads rows for the second time.
+        let counted = self.members.iter().filter(|_| !matches!(self.extent, Extent::Sweep { .. }));
+        let entry = |(oid, member): (&Oid, &Member)| Some((member.id, Entry::Add(*self.row_counts.get(oid)? as i64)));
+        let entries = Vec::from_iter(counted.filter_map(entry));
         if self.extent == Extent::Table {
             self.rows.commit(log);
+            log.commit_entries(&entries);
             return self.members;
         }
         let oid = *self.members.keys().next().expect("a piece with no table is not kept");
@@ -149,6 +161,7 @@ impl Piece {
             return BTreeMap::new();
         }
         self.rows.commit(log);
+        log.commit_entries(&entries);
         let mut copy = log.catalog().tables[&oid].ranged_copy().expect("it is not void").clone();
         match self.extent {
             Extent::Measure => copy.keep_measure(self.measure),

@@ -54,7 +54,13 @@ impl Delta {
         self.bytes.clear();
         self.versions.clear();
         walk_engine(snapshot, table, engine, stretch, ROWS_MAX, |version| {
-            self.push(version.key(), version.row, version.position, version.op);
+            match version.op {
+                // A count has no use for a row's values, nor for those that it takes from earlier versions.
+                Op::Insert | Op::Update | Op::Copied | Op::Partial | Op::Moved if snapshot.is_counting => {
+                    self.push(version.key(), &[], version.position, Op::Update);
+                }
+                op => self.push(version.key(), version.row, version.position, op),
+            }
             self.bytes.len() < BYTES_MAX
         })?;
         snapshot.note_rows_scanned(table, self.versions.len() as u64);

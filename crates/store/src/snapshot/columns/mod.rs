@@ -110,7 +110,8 @@ impl SnapshotColumns {
     fn begin_stretch(&mut self) -> Result<Picker, Fault> {
         let (snapshot, table) = (&self.batch.snapshot, self.batch.table);
         let transactions = snapshot.shared.visibility.transactions.load();
-        let (cursor, set) = snapshot.shared.engine.capture(Access::Until(&layout::span(table, &self.rest).end));
+        let access = if snapshot.is_counting { Access::Bulk } else { Access::Until };
+        let (cursor, set) = snapshot.shared.engine.capture(access(&layout::span(table, &self.rest).end));
         let mut stretch = self.rest.clone();
         let mut pieces = Vec::new();
         for piece in set.of(table).forward(&self.rest, |it| it.may_show(&transactions, snapshot.pin.lsn)) {
