@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use freshet_types::change::positioned;
-use freshet_types::{Checksum, Record, SourcePosition, TableId, Value, Xid, row};
+use freshet_types::{Checksum, Record, SourcePosition, TableId, Value, Xid, balance, row};
 
 use super::pgoutput::Parser;
 use super::schema::{Attribute, TableSchema};
@@ -113,6 +113,7 @@ impl Story {
                     assert_eq!(sum(&staged[&xid]), Ok(last.checksum));
                     shown.extend(staged[&xid].values().flatten());
                 }
+                Record::Commit { changes, .. } if matches!(balance::entries_in(&changes), Ok(Some(_))) => {}
                 Record::Commit { changes, .. } if SourcePosition::from_changes(&changes).is_none() => {
                     shown.extend(changes)
                 }

@@ -63,6 +63,7 @@ mod ranged_copies;
 mod rare_queries;
 mod recovery;
 mod refusals;
+mod repeated_keys;
 mod reports;
 mod restores;
 mod right_or_refused;

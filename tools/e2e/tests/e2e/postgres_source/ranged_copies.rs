@@ -4,6 +4,7 @@ use freshet_net::status::Role;
 use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, WAL, wait_for_log};
+use super::repeated_keys::{ALARM, assert_is_never_folded, unchecked};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Node, Shows, Tap, assert_mentions, expect_failure, freshet, sql, wait_for};
 
@@ -72,6 +73,7 @@ impl Slowed {
         self.tap.allow(1 << 30);
         self.trio.decoder.wait_until("has copied", |status| status.ready).await;
         self.trio.assert_returns("papers").await;
+        assert!(!self.trio.replica.log().contains(ALARM), "{}", self.trio.replica.log());
         self.trio.decoder.log()
     }
 }
@@ -93,6 +95,20 @@ async fn rows_that_move_between_ranges_are_neither_lost_nor_doubled_and_keep_the
     for read in [PGOUTPUT, WAL] {
         let log = interrupt_with("", &read, &statements).await;
         assert!(!log.contains("will be copied"), "{log}");
+    }
+}
+
+/// Ranges have read both rows of each key, or will read the one that is left. The delete hides it either way.
+#[tokio::test]
+async fn rows_that_share_keys_are_not_lost_when_some_are_deleted_during_the_copy() {
+    let repeat = unchecked("papers", "INSERT INTO papers SELECT generate_series(1, 100), 'twin'");
+    for read in [PGOUTPUT, WAL] {
+        let slowed = Slowed::start(&repeat, &read).await;
+        slowed.copy_to(20).await;
+        slowed.trio.run("DELETE FROM papers WHERE title = 'twin'").await;
+        slowed.tap.allow(1 << 30);
+        assert_is_never_folded(&slowed.trio, "papers").await;
+        slowed.trio.assert_same("papers").await;
     }
 }
 

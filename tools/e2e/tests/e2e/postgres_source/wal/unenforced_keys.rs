@@ -8,7 +8,6 @@ const SWITCH_OFF: &str = "UPDATE pg_index SET indisready = false WHERE indrelid 
 const SWITCH_ON: &str = "UPDATE pg_index SET indisready = true WHERE indrelid = 'orders'::regclass";
 const LOAD: &str = "INSERT INTO orders VALUES (1, 'new')";
 const MEND: &str = "DELETE FROM orders WHERE note = 'old'";
-const LOST: Shows = Shows::Saying("the number of rows");
 
 async fn trio_with_an_order() -> Trio {
     let trio = Trio::following(&format!("{ORDERS} INSERT INTO orders VALUES (1, 'old')")).await;
@@ -106,7 +105,7 @@ async fn an_index_is_switched_off_and_then_replaced_between_two_readings() {
 async fn with_pgoutput_an_index_is_switched_off_and_then_replaced_between_two_readings() {
     let mut trio = with_pgoutput("").await;
     trio.run_unseen(&[SWITCH_OFF, LOAD, MEND, SWITCH_ON, "REINDEX TABLE CONCURRENTLY orders"]).await;
-    expect_failure("index-switched-off-and-replaced-unseen-loses-rows", LOST, trio.assert_returns("orders")).await;
+    trio.assert_returns("orders").await;
 }
 
 #[tokio::test]
@@ -398,7 +397,7 @@ async fn with_pgoutput_other_flags_switch_an_index_off_as_well() {
 async fn a_change_to_the_index_itself_follows_a_switch_between_two_readings() {
     let mut trio = trio_with_an_order().await;
     trio.run_unseen(&[SWITCH_OFF, LOAD, SWITCH_ON, "ALTER INDEX orders_pkey RENAME TO orders_key"]).await;
-    expect_failure("upkeep-of-an-index-is-taken-for-a-reindex", LOST, assert_has_all_rows(&trio, "orders")).await;
+    assert_has_all_rows(&trio, "orders").await;
 }
 
 #[tokio::test]
@@ -407,7 +406,7 @@ async fn an_index_that_is_the_identity_is_switched_off_between_two_readings() {
         Trio::following(&format!("{USERS} ALTER TABLE users REPLICA IDENTITY USING INDEX users_code_key")).await;
     trio.assert_returns("users").await;
     trio.run_unseen(&[&repeat_a_code(), "GRANT SELECT ON users TO PUBLIC"]).await;
-    expect_failure("switch-of-an-identity-index-is-taken-for-ddl", LOST, assert_has_all_rows(&trio, "users")).await;
+    assert_has_all_rows(&trio, "users").await;
 }
 
 #[tokio::test]
@@ -484,5 +483,5 @@ async fn an_index_is_rebuilt_while_it_is_not_unique() {
     trio.run_unseen(&[&off, LOAD]).await;
     assert_has_all_rows(&trio, "orders").await;
     trio.run_unseen(&["REINDEX TABLE orders", &on]).await;
-    expect_failure("reindex-while-not-unique-loses-rows", LOST, assert_has_all_rows(&trio, "orders")).await;
+    assert_has_all_rows(&trio, "orders").await;
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_types::balance::{self, Entry};
 use freshet_types::change::positioned;
 use freshet_types::partial::PartialRow;
 use freshet_types::{Bookmark, Frame, Located, Lsn, Op, Record, Table, TableId, TableState, Type, Value, Xid, row};
@@ -19,6 +20,8 @@ pub struct Replica {
     definitions: BTreeMap<Bytes, Arc<Table>>,
     committed: BTreeMap<TableId, Arc<Vec<Version>>>,
     spools: BTreeMap<Xid, Arc<Spool>>,
+    /// Of the tables that have had no copy, which these stories make without counting.
+    balances: BTreeMap<TableId, i64>,
     /// A row or a definition has committed since the last check.
     pub has_changed: bool,
 }
@@ -54,7 +57,15 @@ impl Replica {
         for located in frame.records().unwrap() {
             let (end, Located { start, record }) = (located.end(), located);
             match record {
-                Record::Commit { changes, .. } => versions(start, &changes).for_each(|version| self.commit(version)),
+                Record::Commit { changes, .. } if let Some(entries) = balance::entries_in(&changes).unwrap() => {
+                    entries.into_iter().for_each(|(table, entry)| self.enter(table, entry));
+                }
+                Record::Commit { changes, .. } => {
+                    for version in versions(start, &changes) {
+                        self.enter(version.table, Entry::Add(balance::net_of(version.op)));
+                        self.commit(version);
+                    }
+                }
                 Record::Begin => _ = self.spools.insert(Xid(start), Arc::default()),
                 Record::Changes { xid, run } => {
                     self.spool(xid).versions.extend(versions(start, &run.unpack().unwrap().into()));
@@ -74,6 +85,14 @@ impl Replica {
                 }
                 Record::Heartbeat { .. } | Record::Running { .. } => {}
             }
+        }
+    }
+
+    fn enter(&mut self, table: TableId, entry: Entry) {
+        match entry {
+            Entry::Open { is_filling: false } => _ = self.balances.insert(table, 0),
+            Entry::Add(net) => _ = self.balances.entry(table).and_modify(|rows| *rows += net),
+            _ => {}
         }
     }
 
@@ -114,6 +133,8 @@ impl Replica {
                     let mut wanted = Vec::from_iter(scene.tables[&table.name].iter().map(|row| &row[1..]));
                     wanted.sort();
                     assert_eq!(self.rows(table), wanted, "the rows of {}, on the replica and the source", table.name);
+                    let balance = self.balances.get(&table.id);
+                    assert!(balance.is_none_or(|&it| it == wanted.len() as i64), "{} has {balance:?}", table.name);
                 }
                 TableState::Copying { reason } => assert!(!reason.contains("went astray"), "{reason}"),
                 _ => {}
