@@ -95,6 +95,7 @@ async fn play(decoders: u64) {
     for replica in nodes.replicas() {
         await_every_table(&run, &nodes.trio, replica).await;
         assert_eq!(replica.log().matches("copying a base backup").count(), 1, "a new start would hide a mistake");
+        assert!(!replica.log().contains(super::repeated_keys::ALARM), "a sound table did not add up");
     }
     run.record.borrow().check();
     nodes.verify().await;
