@@ -6,8 +6,8 @@ use freshet_types::balance::Entry;
 
 use crate::catalog::{Replicated, Rows};
 
-/// The entries for one table, which replicas knew as `old`. They must come before the commit that
-/// tells of `new`, since that may bring the first rows of a new id.
+/// The entries for one table, which replicas knew as `old`. All but a recount must come before
+/// the commit that tells of `new`, since that may bring the first rows of a new id.
 pub(super) fn entries(
     old: Option<&Replicated>,
     new: Option<&Replicated>,

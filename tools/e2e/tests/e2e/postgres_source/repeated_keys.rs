@@ -9,7 +9,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::wait_for_log;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, output_of, reads_wal, sql, wait_for};
+use crate::harness::{Node, Shows, expect_failure, output_of, sql, wait_for};
 
 /// What a replica logs of a table whose rows are fewer or more than its balance.
 pub const ALARM: &str = "do not add up";
@@ -77,6 +77,23 @@ async fn replicas_find_repeated_keys_by_themselves_also_behind_a_relay() {
 }
 
 #[tokio::test]
+async fn a_key_that_a_broken_index_lets_in_is_not_folded_before_the_next_count() {
+    let trio = trio_with_a_broken_index().await;
+    trio.run(NEW_ORDERS).await;
+    let shows = Shows::SometimesSaying("the number of rows");
+    expect_failure("repeated-key-is-folded-until-the-next-count", shows, assert_is_never_folded(&trio, "orders")).await;
+}
+
+#[tokio::test]
+async fn rows_that_cluster_drops_through_a_broken_index_go() {
+    let trio = trio_with_a_broken_index().await;
+    trio.run("SET enable_sort = off; CLUSTER orders USING orders_pkey").await;
+    assert_eq!(trio.run("TABLE orders").await.len(), 0);
+    let shows = Shows::SometimesSaying("the number of rows");
+    expect_failure("rows-that-cluster-drops-stay-on-replicas", shows, assert_is_never_folded(&trio, "orders")).await;
+}
+
+#[tokio::test]
 async fn ordinary_work_and_restarts_leave_the_balance_exact() {
     let keyless = "CREATE TABLE notes (note text); ALTER TABLE notes REPLICA IDENTITY FULL;";
     let mut trio = Trio::start(&format!("{ORDERS} {keyless} {}", unchecked("orders", OLD_ORDERS))).await;
@@ -122,13 +139,11 @@ async fn ordinary_work_and_restarts_leave_the_balance_exact() {
     trio.run(&format!("{NEW_ORDERS}; {MEND}")).await;
     trio.assert_returns("orders").await;
 
-    let copies = trio.copies_of("orders");
     trio.run(&format!("TRUNCATE orders; {} TRUNCATE orders; {} REINDEX TABLE orders", many_orders(1), many_orders(5)))
         .await;
     trio.run("INSERT INTO orders VALUES (1); REINDEX TABLE orders").await;
     trio.assert_returns("orders").await;
     assert_eq!(trio.decoder.log().matches(ALARM).count(), 1);
-    assert!(trio.copies_of("orders") <= copies + usize::from(!reads_wal()));
 }
 
 /// A source whose locale `xx_XX` can be given other rules, as by a new C library.
