@@ -266,6 +266,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [370](370-a-fresh-copy-over-a-long-link.md) A fresh copy over a long link
 - [371](371-what-ranges-left-open.md) What copies in ranges had left open
 - [385](385-beside-the-translator.md) Work beside the translator's thread
+- [460](460-rows-must-add-up.md) A table's rows must add up
 
 ## Security
 

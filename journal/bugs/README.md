@@ -18,6 +18,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A backup succeeded, and loaded nothing, because two views were out of order](backup-succeeds-but-does-not-load.md)
 - Fixed: [A backup with a broken view succeeded, and loaded nothing](backup-with-a-broken-view-loads-nothing.md)
 - Fixed: [After a change from `--read wal` to `pgoutput`, the decoder takes another subscriber's slot of its name](change-of-front-end-takes-a-subscribers-slot.md)
+- Fixed: [Rows were lost when a new C library let a key in twice](changed-collation-repeats-keys.md)
 - Fixed: [A replica that stops within a second of giving up a table's rows for a copy keeps none of them](clean-stop-just-after-a-halt-drops-the-last-copy.md)
 - Fixed: [Rows and columns of a table from single-user mode never arrived](column-added-to-a-single-user-table-never-arrives.md)
 - Fixed: [A column that was dropped during a copy left its table unreadable](column-dropped-during-a-copy-breaks-its-table.md)
@@ -46,7 +47,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Updates that took turns by `FOR UPDATE` on a parent row were lost](for-update-misses-last-holder.md)
 - **Open:** [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
 - Fixed: [Held rows could push out the keys that guard a `COPY` against a delete](held-rows-push-out-the-keys-of-a-copy.md)
-- **Open:** [Rows are lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](index-switched-off-and-replaced-unseen-loses-rows.md)
+- Fixed: [Rows were lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](index-switched-off-and-replaced-unseen-loses-rows.md)
 - Fixed: [Rows were lost if an index was switched off and on by hand while the decoder polled or was down](index-switched-off-between-readings-loses-rows.md)
 - Fixed: [Rows were lost if a load cleared `indisunique`, or `indisvalid` together with `indisready`](index-switched-off-by-other-flags-loses-rows.md)
 - Fixed: [A job was lost when another was resumed](job-is-lost-when-another-resumes.md)
@@ -77,7 +78,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A portal took its snapshot at its first Execute, and so showed its transaction's later writes](portal-takes-its-snapshot-late.md)
 - Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](prepared-savepoint-older-than-the-slot-is-lost.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](promotion-during-a-copy-loses-a-prepared-job.md)
-- **Open:** [Rows are lost if an index is rebuilt while `indisunique` is cleared](reindex-while-not-unique-loses-rows.md)
+- Fixed: [Rows were lost if an index is rebuilt while `indisunique` is cleared](reindex-while-not-unique-loses-rows.md)
 - Fixed: [Rows were lost if one transaction truncated or altered a table, and loaded repeated keys with its index switched off by hand](reload-with-its-index-switched-off-loses-rows.md)
 - Fixed: [A reloaded table was empty after a restart of the decoder](reloaded-table-is-empty-after-a-restart.md)
 - Fixed: [Two remedies of `source check` made a superuser, or emptied another subscriber](remedies-do-harm.md)
@@ -95,7 +96,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A slot that was moved to between the lost commit and the next landmark hid a restore, for good](slot-moved-a-little-hides-a-restore.md)
 - Fixed: [`source remove` dropped another subscriber's slot](source-remove-drops-a-subscribers-slot.md)
 - Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](standbys-landmark-hides-a-restore.md)
-- **Open:** [Rows are lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
+- Fixed: [Rows were lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
 - Fixed: [A table that was made in single-user mode never changed](table-made-in-single-user-mode-never-changes.md)
 - Fixed: [A change of the catalog while the slot was being made lost a table's later rows](table-published-while-the-slot-is-made-loses-commits.md)
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
@@ -103,7 +104,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](upgrade-breaks-a-view-and-every-backup.md)
-- **Open:** [Rows are lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
+- Fixed: [Rows were lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
 - Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](vacuum-full-makes-an-unsound-index-a-key.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](verify-destroys-a-table-on-the-source.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](voters-on-old-disks-lead-until-a-follower-calls.md)
@@ -297,6 +298,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Values of `regconfig` were shown under another name, and a deleted row stayed](regconfig-values-go-wrong.md)
 - Fixed: [A pattern ignored case by the ICU locale's rules](regex-ignores-case-by-the-icu-locales-rules.md)
 - **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
+- **Open:** [A key that a broken index lets in twice shows as one row, until the replica next counts its table](repeated-key-is-folded-until-the-next-count.md)
 - Fixed: [A subquery that was repeated as a key was not taken for it](repeated-subquery-is-not-taken-for-its-key.md)
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
 - Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](replica-goes-back-to-the-old-primary.md)
@@ -324,6 +326,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row could take a long value of another table](row-takes-the-long-value-of-another-table.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
+- **Open:** [Rows that `CLUSTER` drops through a broken index stay on replicas](rows-that-cluster-drops-stay-on-replicas.md)
 - Fixed: [Rows with an `interval(3)` were refused](rows-with-an-interval-of-a-precision-are-refused.md)
 - Fixed: [A safe cast was refused for the word `unknown`](safe-cast-fails-for-the-word-unknown.md)
 - Fixed: [As a leader was deposed, `ROLLBACK TO` said that an existing savepoint did not exist](savepoint-vanishes-at-failover.md)

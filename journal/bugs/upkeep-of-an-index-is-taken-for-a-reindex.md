@@ -1,9 +1,8 @@
-# Rows are lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading
+# Rows were lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading
 
-**Open.**
+**Fixed.**
 
 - **Kind:** Lost data
-- **Workaround:** Drop the index for the load and create it again, and do not edit `pg_index`.
 - **Found by:** an independent model-run test of the fixes of indexes that were switched off.
 - **How it showed:** Between two readings, an index was switched off for a load that repeated keys, and switched on. Then came
   `ALTER TABLE OWNER TO`, `ALTER INDEX RENAME` or `SET TABLESPACE`. The table was copied, but the copy folded 110 rows into 100.
@@ -11,7 +10,6 @@
   readings, or after `SET TABLESPACE` there and back in one transaction. The last needs no polling.
 - **Cause:** `judge/lapses.rs` dates an index's file by its row in `pg_class`, and takes a newer row, or a new file in the same
   tablespace, for a `REINDEX`.
-- **What a fix needs:** `KeyHistory` would have to store each index's file, which changes a stored form. That leaves the cases
-  with a new file, which only a copy that looks up each row can tell from `REINDEX`. Neither has been tried.
-- **Test:** `wal::unenforced_keys::a_change_to_the_index_itself_follows_a_switch_between_two_readings`. It is an expected failure.
-- **Cost:** The rows are missing until the source has no repeated key, and `source recopy` has run.
+- **Fix:** [A replica counts the table](../460-rows-must-add-up.md) after each copy, and after each change of its key's index. The folded copy never shows, and the index is no key until it is rebuilt.
+- **Test:** `wal::unenforced_keys::a_change_to_the_index_itself_follows_a_switch_between_two_readings`.
+- **Cost:** That of the count.

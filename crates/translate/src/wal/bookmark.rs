@@ -16,7 +16,7 @@ use crate::pgoutput::{Oid, SourceXid};
 use crate::transaction::Transaction;
 use crate::{Rows, Sequencer, Translator};
 
-/// A job with more to remember gets no bookmark. This is about 80,000 savepoints.
+/// A job with more to remember gets no bookmark. This is about 50,000 savepoints.
 const STATE_BYTES_MAX: usize = 2 << 20;
 /// However little WAL there is, a round comes before the last would no longer be found.
 const PERIOD_POSITIONS_MAX: u64 = Bookmark::SOUGHT_WITHIN / 2;

@@ -1,0 +1,14 @@
+# A key that a broken index lets in twice shows as one row, until the replica next counts its table
+
+**Open.**
+
+- **Kind:** Wrong answers
+- **Workaround:** Rebuild an index that may be corrupt. After an upgrade from format 9, `freshet source recopy` such a table once, or it is never counted.
+- **Found by:** designing [the count](../460-rows-must-add-up.md).
+- **How it showed:** An index lacked rows from before the first copy. Their keys were inserted again, and for up to two seconds
+  the replica answered with one row for each. A replica counts in 2% of a core, so large tables make that longer.
+- **Cause:** Writes are blind, and nothing tells the decoder of such an index. The source's own answers then depend on its plan.
+- **What a fix needs:** A lookup for each insert, which ends blind writes.
+- **Test:** `repeated_keys::a_key_that_a_broken_index_lets_in_is_not_folded_before_the_next_count` is an expected failure.
+  `replicas_find_repeated_keys_by_themselves_also_behind_a_relay` asserts the bound.
+- **Cost:** No row stays lost: the table is copied once it has been counted.
