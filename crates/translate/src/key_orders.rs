@@ -12,7 +12,6 @@ use freshet_value::locale::probe;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::Replicated;
 use crate::pgoutput::Oid;
 
 /// How one collation has ordered text.
@@ -41,18 +40,17 @@ impl Orders {
         Orders(collations.iter().filter_map(order).collect())
     }
 
-    /// What the table is to remember from now on. It keeps what it has of a collation that could not be read.
-    pub fn for_table(&self, table: &Replicated) -> Vec<KeyOrder> {
-        let known = |collation| table.key_orders.iter().find(|known| known.collation == collation);
-        let collations = table.schema.key_history.collations.iter();
-        collations.filter_map(|&collation| self.0.get(&collation).or(known(collation)).copied()).collect()
+    /// What to remember of a key's collations from now on. One that could not be read stays as it is `remembered`.
+    pub fn for_key(&self, collations: &[Oid], remembered: &[KeyOrder]) -> Vec<KeyOrder> {
+        let known = |collation| remembered.iter().find(|known| known.collation == collation);
+        collations.iter().filter_map(|&collation| self.0.get(&collation).or(known(collation)).copied()).collect()
     }
 
-    /// Whether a collation of the table's key is no longer as the table remembers it.
-    pub fn have_changed_for(&self, table: &Replicated) -> bool {
+    /// Whether a collation is no longer as it is `remembered`.
+    pub fn differ_from(&self, remembered: &[KeyOrder]) -> bool {
         let has_changed = |then: &KeyOrder| {
             self.0.get(&then.collation).is_some_and(|now| now.words == then.words && now.order != then.order)
         };
-        table.key_orders.iter().any(has_changed)
+        remembered.iter().any(has_changed)
     }
 }
