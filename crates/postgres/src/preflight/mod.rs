@@ -5,17 +5,19 @@ pub(crate) mod failover;
 pub(crate) mod front_end;
 mod privileges;
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_translate::Catalog;
+use freshet_translate::choices::{Choices, ColumnName};
 use freshet_translate::judge::Precedent;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
 use freshet_types::{RefusedColumn, TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
+use tracing::warn;
 
 use crate::connection::{Connection, array, hosts, in_time, wal};
 use crate::copy::as_owner;
@@ -66,7 +68,7 @@ async fn find_problems(
     let tables = catalog::schemas_over_any_link(sql, source).await?;
     problems.extend(publication_problems(sql, source).await?);
     problems.extend(misspellings(source, &tables));
-    problems.extend(idle_exclusions(sql, source, &BTreeSet::new()).await?);
+    problems.extend(idle_exclusions(sql, source, &Choices::default()).await?);
     let mut planned = PlannedCode::find(sql).await?.obstacles;
     let exposed = tables.iter().map(|table| table.oid).filter(|oid| planned.contains_key(oid));
     let mut lenders = BTreeMap::new();
@@ -172,23 +174,38 @@ pub(crate) async fn check_new_publication(source: &Source, earlier: &Catalog) ->
 }
 
 /// Fails if an entry of `--exclude` names no table, unless it is among the `earlier` ones.
-pub(crate) async fn check_exclusions(source: &Source, earlier: &BTreeSet<String>) -> Result<()> {
-    if source.choices().excluded.is_subset(earlier) {
+pub(crate) async fn check_exclusions(source: &Source, earlier: &Choices) -> Result<()> {
+    let Choices { excluded, excluded_columns, .. } = source.choices();
+    let has_new_bare_name = excluded_columns.difference(&earlier.excluded_columns).any(|it| it.table.is_empty());
+    if excluded.is_subset(&earlier.excluded) && !has_new_bare_name {
         return Ok(());
     }
     let mut sql = Connection::for_sql(&hosts::choose_host(source).await?.server).await?;
     verdict(idle_exclusions(&mut sql, source, earlier).await?)
 }
 
-async fn idle_exclusions(sql: &mut Connection, source: &Source, earlier: &BTreeSet<String>) -> Result<Vec<String>> {
-    let excluded = source.choices().excluded;
-    let row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
-    let new = Vec::from_iter(excluded.difference(earlier).filter_map(|name| TableName::parse(name)).map(row));
-    if new.is_empty() {
+/// A new bare entry of `--exclude-columns` that names no column only gets a warning: it may be meant for one that a
+/// migration will add. The judge sets tables aside if an entry has the wrong case, or the wrong table.
+async fn idle_exclusions(sql: &mut Connection, source: &Source, earlier: &Choices) -> Result<Vec<String>> {
+    let Choices { excluded, excluded_columns, .. } = source.choices();
+    let column_row = |it: &ColumnName| [&it.to_string(), &*it.column].map(escape_literal).join(", ");
+    let columns = excluded_columns.difference(&earlier.excluded_columns).filter(|it| it.table.is_empty());
+    let columns = Vec::from_iter(columns.map(column_row));
+    for complaint in complaints(sql, include_str!("idle-columns.sql"), columns).await? {
+        warn!("{complaint}");
+    }
+    let table_row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
+    let tables = excluded.difference(&earlier.excluded).filter_map(|name| TableName::parse(name));
+    let tables = Vec::from_iter(tables.map(table_row));
+    complaints(sql, include_str!("idle-exclusions.sql"), tables).await
+}
+
+/// What `query` answers for these rows of `$NAMES`.
+async fn complaints(sql: &mut Connection, query: &str, rows: Vec<String>) -> Result<Vec<String>> {
+    if rows.is_empty() {
         return Ok(Vec::new());
     }
-    let query = catalog::without_comments(include_str!("idle-exclusions.sql"));
-    sql.ask_names(&query.replace("$NAMES", &format!("({})", new.join("), (")))).await
+    sql.ask_names(&catalog::without_comments(query).replace("$NAMES", &format!("({})", rows.join("), (")))).await
 }
 
 fn verdict(problems: Vec<String>) -> Result<()> {
@@ -240,6 +257,7 @@ async fn publication_problems(sql: &mut Connection, source: &Source) -> Result<V
     }
     let query = include_str!("publication-problems.sql")
         .replace("$IS_OURS", &source.owns_publication().to_string())
+        .replace("$READS_WAL", &source.reads_wal().to_string())
         .replace("$PUBLICATION", &escape_literal(&source.publication()));
     sql.ask_names(&query).await
 }
