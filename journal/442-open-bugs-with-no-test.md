@@ -33,7 +33,6 @@ Each was seen on real processes. The causes are by reading.
 - An index goes unseen if `indisvalid` is cleared in one statement and `indisready` in the next.
 - Before the first copy lists its tables, one that was made and renamed while no decoder ran is caught only by its key's name.
 - The doubt about sequences after a restart of the source is only in the decoder's memory.
-- A host is no longer waited for after one failed connection, so a wait might pass too soon if that host is promoted within 250 ms.
 
 ## Reported with no script
 
