@@ -116,6 +116,8 @@ pub(crate) struct CatalogPoller<'a> {
     has_stream: bool,
     /// The columns that a later stream than ours has kept off. The first reading takes them into `tables`.
     inherited: KeptOff,
+    /// Each table whose key's index is taken for broken, with that index's file.
+    distrusted_files: Vec<(Oid, u32)>,
     rows: RowWatch,
     /// No table with a higher oid has been read. It is `None` before the first reading of all.
     newest_relation: Option<Oid>,
@@ -199,6 +201,7 @@ impl<'a> CatalogPoller<'a> {
             publication: known.publication,
             has_stream: known.is_whole,
             inherited: known.kept_off_before.clone().without_tables(),
+            distrusted_files: known.distrusted_files(),
             rows,
             newest_relation: None,
             judge: None,
@@ -397,7 +400,8 @@ impl<'a> CatalogPoller<'a> {
             columns.merge(kept_off_among(self.tables.schemas.borrow().values(), &source.choices()));
             let keys = self.tables.schemas.borrow().iter().map(|(&oid, schema)| (oid, FormerKey::of(schema))).collect();
             let precedent = Precedent { columns, is_complete: self.has_stream, keys };
-            let judge = catalog::new_judge(sql, source, precedent).await?;
+            let mut judge = catalog::new_judge(sql, source, precedent).await?;
+            self.distrusted_files.iter().for_each(|&(table, file)| judge.note_lapse(table, file));
             self.undelivered_rights.extend(self.rights.compare_all(&judge, self.rows.view()));
             let mut affected = self.judge.insert(judge).all(self.rows.view());
             affected.extend(self.tables.oids());
