@@ -25,3 +25,15 @@ the history is the same too. If none does, the same statement traces the zone as
 all 600 histories were equal.
 
 A source whose rules differ from both editions still pays for each zone that differs.
+
+## What it gained
+
+`794afb5a` and `85401dc6` in turn, three times each, with one empty table on PostgreSQL 15 and a busy machine, from a decoder's start until five seconds after its replica answered.
+
+| | Before | After |
+|---|---|---|
+| The zones' statements, s | 2.32, 2.22, 1.94 | 0.38, 0.37, 0.35 |
+| All the source's processor time, s | 4.68, 4.27, 4.29 | 2.98, 2.82, 2.93 |
+| The decoder's, s | 0.63, 0.58, 0.57 | 0.63, 0.56, 0.59 |
+
+What remains is spread over some 27 logins and many small readings of the catalog.
