@@ -1,5 +1,8 @@
 # A backup replays the growth of tables
 
+- **Topic:** The primary
+- **Outcome:** Each view is made while its tables are as wide as they were, so none is rewritten.
+
 **The problem.** A view of the built-in primary's keeps the columns that its tables had, and a whole row in it has the later ones too. To save such a
 view, the server rewrote its text, and put a subquery of the earlier columns in the place of each table that had grown. It had to tell a column from a whole row
 by its name, so it was a second resolver of names. Each of three patches missed a scope, and two forms lost columns in silence.

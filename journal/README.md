@@ -111,6 +111,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [091](091-working-ahead.md) Helpers that nobody waits for
 - [184](184-admission-control.md) Large transactions get what small ones leave
 - [185](185-two-pools-of-sessions.md) Two pools of threads for sessions
+- [480](480-a-backup-replays-history.md) A backup replays the growth of tables
 
 ## Small transactions' speed
 
