@@ -111,7 +111,8 @@ async fn a_cast_whose_transaction_was_open_during_a_reading_of_a_standby_is_not_
         let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
         let make = format!("{}; SELECT pg_sleep(0.1)", CAST[0]);
         assert_real(&answers_of(&trio, [&make, CAST[1], CAST[2]]).await);
-        assert_moves_on(&trio).await;
+        // The URL names no primary, so a wait must ask nobody.
+        assert_waits_pass(&trio, "SET max_source_silence = 0").await;
     };
     tokio::select! {
         () = later_transactions => {}
@@ -332,7 +333,12 @@ async fn beside_commits_out_of_order(read: &str, churn: [&str; 2], check: impl A
 }
 
 async fn assert_moves_on(trio: &Trio) {
+    assert_waits_pass(trio, "").await;
+}
+
+async fn assert_waits_pass(trio: &Trio, setting: &str) {
     let (source, reader) = (trio.postgres.connect().await, connect(&trio.replica.url()).await.unwrap());
+    sql(&reader, setting).await;
     for _ in 0..5 {
         let written = sql(&source, "SELECT pg_current_wal_insert_lsn()").await.remove(0);
         sql(&reader, &format!("WAIT FOR LSN '{written}' WITH (TIMEOUT '60s')")).await;
