@@ -54,5 +54,5 @@ for open bugs alone: a longer limit there could let a fallback end the hang, and
 - The nearest to their budgets, of 84 tests of memory on the shipped build of `794afb5a`: `budgets::a_replica_fits_beside_open_cursors_on_a_join` (143 to 153 MB of 160, in seven runs),
   `statement_memory::planning_a_long_union_fits` (141 to 145 of 160) and `crowds::twelve_hundred_writes_that_wait…` (215 to 234 of 256).
 - `takeover::so_it_does_rather_than_empty_a_stream…` failed once with `pgoutput`. Its decoder restarts with 100 kB of retention. The replica called while that was opening, was refused,
-  and came back over 2 s later, when the log had been trimmed. It then also warned, falsely, of lost commits. The quiet lane only narrows that race. The set-up should keep the source away until the replica follows.
+  and came back over 2 s later, when the log had been trimmed. It then also warned, falsely, of lost commits. The test now holds its writers until the replica follows. The false warning has no test.
 - The markers of races have no pause points.

@@ -1,6 +1,6 @@
 # With `pgoutput`, `create_hypertable` failed for a new table
 
-**Fixed.**
+**Fixed** in part. What is left [has no test](../../docs/known-issues.md#without-a-test).
 
 - **Kind:** Harm to the source
 - **Found by:** an outside case on real processes.

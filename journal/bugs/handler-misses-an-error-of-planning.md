@@ -1,6 +1,6 @@
 # A handler did not run for an error that the source has in planning
 
-**Fixed.**
+**Fixed** in part. What is left [has no test](../../docs/known-issues.md#without-a-test).
 
 - **Kind:** Wrong answers
 - **Found by:** a model-run comparison of `794afb5a` with its source.

@@ -1,6 +1,6 @@
 # Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered
 
-**Fixed.**
+**Fixed** in part. What is left [has no test](../../docs/known-issues.md#without-a-test).
 
 - **Kind:** Wrong answers
 - **Found by:** An earlier model-run comparison with PostgreSQL.

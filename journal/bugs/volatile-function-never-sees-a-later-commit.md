@@ -1,6 +1,6 @@
 # A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it
 
-**Fixed.**
+**Fixed** in part. What is left [has no test](../../docs/known-issues.md#without-a-test).
 
 - **Kind:** Wrong answers
 - **Found by:** a model's reading of the manual.
