@@ -33,7 +33,7 @@ arena, as a small replica does. Its cost in speed has not been timed. Turning of
 | Longer limits | Simple | Every run is laxer, on an idle machine too |
 | Give up only when nothing has moved | Exact | Each wait needs its own measure of progress, and a loop of reconnections moves |
 | A clock that tests advance | Exact | It does not reach PostgreSQL's timers, and about 320 constants would have to be judged |
-| **Fair time** | One file. Unchanged while each thread has a core | Laxer on a crowded machine, by up to four times |
+| **Fair time** | One file. Unchanged while each thread has a core | Laxer on a crowded machine, by up to two times: four let the product’s own timers pass for what a test awaits |
 
 [Fair time](../tools/e2e/tests/e2e/harness/patience.rs) divides the clock's time by the load for each core. `wait_for`, `sql` and `promptly` count it. `within` stays on the clock,
 for open bugs alone: a longer limit there could let a fallback end the hang, and fail the marker.

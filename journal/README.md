@@ -350,6 +350,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [446](446-a-stricter-oracle.md) A stricter oracle
 - [500](500-one-queue-for-all-tests.md) One queue for all tests
 - [505](505-failures-by-chance.md) Why tests failed by chance
+- [506](506-changed-tests-reviewed.md) The tests that changed since `794afb5a`, reviewed
 - [510](510-lists-that-write-themselves.md) Lists that write themselves, and a README that leads with a gain
 
 ## Accounts

@@ -45,7 +45,9 @@ pub(super) static FUNCTIONS: &[Function] = &[
 
 /// `pg_dump` leaves out a standby's unlogged tables in silence. Of any other server it asks for their rows, and so fails.
 fn is_in_recovery(a: Arguments<'_>) -> SqlResult<Value> {
-    let is_dump = matches!(&*a.context.activity.doing.lock().application, "pg_dump" | "pg_dumpall");
+    // A login trigger must still learn that it cannot write.
+    let is_dump = !a.context.user.is_logging_in
+        && matches!(&*a.context.activity.doing.lock().application, "pg_dump" | "pg_dumpall");
     Ok(Value::Bool(a.context.database.is_replica() && !is_dump))
 }
 

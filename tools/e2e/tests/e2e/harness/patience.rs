@@ -1,8 +1,8 @@
 //! Limits on time that mean the same on a crowded machine as on an idle one.
 //!
 //! They count *fair time*: the time for which a thread that was always ready would have had a core.
-//! With a core for every thread, that is the clock's time. With three threads for each core, a second
-//! takes three. So a test that is starved does not fail, and one that hangs still does.
+//! With a core for every thread, that is the clock's time. With two threads for each core, a second
+//! takes two. So a test that is starved does not fail, and one that hangs still does.
 
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -12,8 +12,9 @@ use tokio::time::timeout;
 
 /// Between two looks at the load.
 const TICK: Duration = Duration::from_millis(250);
-/// However crowded the machine is, a limit lasts at most this many times as long.
-const STRETCH_MAX: f64 = 4.0;
+/// However crowded the machine is, a limit lasts at most this many times as long. So no wait outlasts the five minutes
+/// after which a replica that hears nothing refuses queries, which could pass for what the test awaits.
+const STRETCH_MAX: f64 = 2.0;
 
 /// Runs `work`, and gives `None` if that takes more than `limit` of fair time.
 pub async fn in_fair_time<T>(limit: Duration, work: impl Future<Output = T>) -> Option<T> {
@@ -51,8 +52,8 @@ fn stretch_under(loadavg: &str, cores: usize) -> f64 {
 
 #[test]
 fn limits_stretch_only_on_a_crowded_machine_and_only_so_far() {
-    let loads = ["7.90 30.00 30.00 8/900 1\n", "16.00 1.00 1.00 3/900 1\n", "1.00 1.00 1.00 24/900 1\n"];
-    assert_eq!(loads.map(|load| stretch_under(load, 8)), [1.0, 2.0, 3.0]);
+    let loads = ["7.90 30.00 30.00 8/900 1\n", "12.00 1.00 1.00 3/900 1\n", "1.00 1.00 1.00 14/900 1\n"];
+    assert_eq!(loads.map(|load| stretch_under(load, 8)), [1.0, 1.5, 1.75]);
     assert_eq!(stretch_under("900.00 1.00 1.00 1/900 1\n", 8), STRETCH_MAX);
 }
 

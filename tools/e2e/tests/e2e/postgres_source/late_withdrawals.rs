@@ -7,13 +7,13 @@ use super::promises::wait_for_log;
 use super::right_or_refused::until_lost_order_is_withdrawn;
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, promptly, sql};
+use crate::harness::{Node, sql, within};
 
 const BYTES_PER_SECOND: u32 = 50_000;
 
 /// The limit is well short of the 30 s for which a decoder waits for its partner.
 async fn until_it_goes(seconds: u64, replica: &Node) {
-    promptly(seconds, "the lost order to go", until_lost_order_is_withdrawn(replica)).await;
+    within(seconds, "the lost order to go", until_lost_order_is_withdrawn(replica)).await;
 }
 
 /// A second replica, that shows the lost order and has some minutes of later commits yet to fetch.

@@ -19,8 +19,7 @@ use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::link::Link;
 use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, connect, expect_failure, only_pgoutput, output_of, promptly, sql, wait_for,
-    within,
+    Node, Postgres, Shows, assert_mentions, connect, expect_failure, only_pgoutput, output_of, sql, wait_for, within,
 };
 
 pub(super) const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
@@ -883,7 +882,7 @@ async fn a_standby_is_sent_a_landmark_at_once_after_each_migration() {
             wait_for_a_landmark_after(&trio, &trio.run(&migration).await[0]).await;
         }
     };
-    promptly(45, "a landmark after each", migrate).await;
+    within(45, "a landmark after each", migrate).await;
 }
 
 /// Only a landmark rolls back.

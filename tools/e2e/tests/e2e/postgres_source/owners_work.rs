@@ -39,7 +39,7 @@ async fn a_migration_does_not_wait_for_a_decoder_that_was_paused_as_it_read_the_
     for attempt in 0..4 {
         if allow_for(5, wait_for_row(&source, holding)).await {
             trio.decoder.pause();
-            promptly(5, "the migration", sql(&source, "ALTER TABLE t ALTER id SET DEFAULT 1")).await;
+            within(5, "the migration", sql(&source, "ALTER TABLE t ALTER id SET DEFAULT 1")).await;
             trio.decoder.resume();
         }
         sql(&source, &format!("CREATE TABLE nudge{attempt} (id int PRIMARY KEY)")).await;

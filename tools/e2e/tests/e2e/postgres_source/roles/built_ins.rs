@@ -131,6 +131,9 @@ async fn a_role_that_has_lost_a_function_which_runs_unnamed_is_refused() {
         ("pg_options_to_table", "(SELECT count(*) FROM pg_options_to_table(ARRAY['a=1']))"),
         ("information_schema._pg_expandarray", "(SELECT count(*) FROM information_schema._pg_expandarray(ARRAY[1]))"),
         (r#""varchar"(varchar, int, bool)"#, "assigned()"),
+        (r#""varchar"(varchar, int, bool)"#, "body::varchar(2)"),
+        ("similar_to_escape(text)", "body SIMILAR TO 'o%'"),
+        ("like_escape(text, text)", "body LIKE body ESCAPE '!'"),
         (r#""numeric"(numeric, int)"#, "id::numeric(4, 1)"),
         ("timestamptz(timestamptz, int)", "now()::timestamptz(0) IS NULL"),
     ] {

@@ -1,6 +1,6 @@
 //! A role's session begins with the source's `ON login` triggers, or not at all.
 
-use crate::harness::{Postgres, sql, wait_for};
+use crate::harness::{Postgres, connect, sql, wait_for};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 use crate::postgres_source::roles::{follow, log_in};
@@ -70,4 +70,13 @@ async fn a_login_whose_trigger_cannot_run_is_refused() {
     .await;
     trio.wait_for_refusal("acme", "25006").await;
     trio.wait_for_refusal("other", "goes on after it has set timezone").await;
+}
+
+#[tokio::test]
+async fn a_dump_logs_in_past_a_trigger_that_writes_only_on_the_primary() {
+    let body = "IF NOT pg_is_in_recovery() THEN UPDATE closed.accounts SET tenant = tenant; END IF;";
+    let trio = with_triggers(&[body]).await;
+    let url = format!("postgres://acme@{}/postgres?application_name=pg_dump", trio.replica.sql_address);
+    trio.replica_as("acme").await;
+    assert_eq!(sql(&connect(&url).await.unwrap(), "SELECT pg_is_in_recovery()").await, ["f"]);
 }

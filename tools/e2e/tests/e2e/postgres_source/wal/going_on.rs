@@ -9,7 +9,7 @@ use tokio_postgres::Client;
 
 use super::super::promises::{WAL, follow_database, log_in, wait_for_answer, wait_for_row};
 use super::super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Relay, sql, wait_for};
+use crate::harness::{Node, Relay, promptly, sql, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -150,6 +150,6 @@ async fn a_commit_of_another_database_that_waits_for_a_standby_holds_up_none_of_
     let is_held = "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = 'other')";
     trio.wait_on_source(is_held).await;
     trio.run("INSERT INTO orders VALUES (1)").await;
-    wait_for_answer(&trio.replica, COUNT, "1").await;
+    promptly(5, "an acknowledged commit", wait_for_answer(&trio.replica, COUNT, "1")).await;
     assert_eq!(trio.run(&format!("SELECT {is_held}")).await, ["t"]);
 }
