@@ -12,6 +12,11 @@ WITH entry AS (
     FROM entry, pg_class AS class WHERE class.oid = ANY (holders || ARRAY(SELECT oid FROM holder)) AND relkind = 'p'
 ), altered AS MATERIALIZED (
     SELECT class.oid, relname, relnamespace, relispartition, type.xmin <> made.xmin AS is_renamed,
+        EXISTS (
+            SELECT FROM pg_shdepend AS owner
+            WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+                AND classid = 'pg_class'::regclass AND objid = class.oid AND deptype = 'o' AND owner.xmin = type.xmin
+        ) AS has_new_owner,
         NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = class.oid AND attnum > 0 AND xmin = made.xmin) AS has_new_columns,
         ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = class.oid AND attnum > 0 AND NOT attisdropped ORDER BY 1) AS columns
     FROM pg_class AS class JOIN pg_type AS type ON type.oid = reltype
@@ -21,7 +26,7 @@ WITH entry AS (
 )
 SELECT json_build_array(
     (SELECT json_build_array(oid::int8, relnamespace::int8, relname, xmin::text::int8) FROM holder),
-    coalesce(json_agg(json_build_array(altered.oid::int8, nspname, relname, is_renamed, has_its_index, is_detached)), '[]')
+    coalesce(json_agg(json_build_array(altered.oid::int8, nspname, relname, is_renamed, has_its_index, is_detached, has_new_owner)), '[]')
 )
 FROM altered JOIN pg_namespace ON pg_namespace.oid = relnamespace, entry, LATERAL (
     -- PostgreSQL names a key's index for its table, and does not rename it with that.

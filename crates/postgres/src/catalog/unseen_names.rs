@@ -48,6 +48,8 @@ struct Suspect {
     /// One of its indexes is named for the excluded table.
     has_its_index: bool,
     is_detached: bool,
+    /// The last transaction that wrote its row type gave it its owner.
+    has_new_owner: bool,
 }
 
 /// The schema and the name of each table that was replicated before the time that nobody saw.
@@ -123,7 +125,9 @@ pub(crate) async fn keep_off_new(
     is_known_name: KnownNames<'_>,
 ) -> Result<()> {
     for flag in escapable(source).iter().filter(|_| !touched.new_tables.is_empty()) {
-        let finding = Finding::ask(sql, source, flag, &format!("= ANY ({})", array(&touched.new_tables))).await?;
+        let mut finding = Finding::ask(sql, source, flag, &format!("= ANY ({})", array(&touched.new_tables))).await?;
+        // `pg_restore` makes each table and gives it an owner between two readings, while the excluded name is free.
+        finding.suspects.retain(|it| !it.has_new_owner || it.has_its_index || it.is_detached);
         let holder = finding.holder.as_ref().and_then(|holder| view.get::<PgClass>(holder.oid));
         let is_held = !touched.has_renamed_schema && holder.is_some_and(|it| !touched.types.contains(&it.reltype));
         finding.in_doubt(is_held, is_known_name).for_each(|oid| source.seen.excluded_tables.suspect(oid, flag));
