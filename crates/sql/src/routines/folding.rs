@@ -36,6 +36,12 @@ pub fn folded_parts(query: &ast::Query) -> Vec<ast::Query> {
     finder.parts.into_iter().map(select).collect()
 }
 
+/// Whether PL/pgSQL's `exec_simple_check_plan` takes an expression's query, and so plans it without its variables' values.
+pub fn is_simple(query: &ast::Query) -> bool {
+    let is_subquery = |it: &Expr| matches!(it, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
+    super::sql_body::expression_of(query).is_some_and(|expr| !has_any(expr, is_subquery))
+}
+
 #[derive(Default)]
 struct Finder {
     parts: Vec<Expr>,

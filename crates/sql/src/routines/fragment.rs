@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use sqlparser::ast;
 
 use super::descriptor::{Descriptor, Member};
-use super::folding::folded_parts;
+use super::folding::{folded_parts, is_simple};
 use super::origin::Origin;
 use super::sql_body::expression_of;
 use crate::hidden::{is_restricted, without_values};
@@ -57,6 +57,12 @@ impl Fragment {
             plans: RwLock::default(),
             folded_parts: OnceLock::new(),
         }
+    }
+
+    /// The query of an expression in PL/pgSQL.
+    pub fn of_expression(query: ast::Query, origin: Origin) -> Fragment {
+        let folded_parts = if is_simple(&query) { OnceLock::from(Vec::new()) } else { OnceLock::new() };
+        Fragment { folded_parts, ..Fragment::new(query, origin) }
     }
 
     /// Has the query stop after so many rows, as the source stops its run. A later row may fail.

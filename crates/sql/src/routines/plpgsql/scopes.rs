@@ -105,7 +105,8 @@ impl Scopes {
                     (select.projection, is_row) = (fields, true);
                 }
             }
-            Box::new(Fragment::new(query, Origin::Written))
+            let fragment = if is_expression { Fragment::of_expression } else { Fragment::new };
+            Box::new(fragment(query, Origin::Written))
         });
         Query { fragment, parameters, is_for_json, only_variable, is_row }
     }
