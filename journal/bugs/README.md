@@ -949,6 +949,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A prepared statement fails once the label that it names is renamed](prepared-statement-fails-once-its-label-is-renamed.md)
 - Fixed: [psql's `\sf` is refused for a function outside the search path](psql-cannot-show-a-function-outside-the-path.md)
 - Fixed: [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](raise-loses-its-table-and-constraint.md)
+- Fixed: [With `pgoutput`, `pg_restore` had nearly every table excluded](restored-tables-are-taken-for-an-excluded-one.md)
 - Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](set-replica-identity-leaves-a-tsquery-key-aside.md)
 - Fixed: [A transaction that was open across a base backup was told that the store is damaged](snapshot-across-a-base-backup-is-told-of-damage.md)
 - Fixed: [A space after a comma silently disabled the second upstream](space-in-a-list-disables-the-second-upstream.md)

@@ -515,3 +515,19 @@ async fn a_new_owner_puts_a_table_in_doubt_only_if_the_excluded_name_has_been_fr
     trio.decoder.restart().await;
     wait_for_answer(&trio.replica, "SELECT count(*) FROM labels", "0").await;
 }
+
+#[tokio::test]
+async fn a_restore_between_two_readings_keeps_only_the_excluded_table_off() {
+    let flags = [PGOUTPUT, ["--exclude", "audit,pay"]].concat();
+    let trio = Trio::start_with(&format!("{ORDERS} {AUDIT} CREATE ROLE app"), &flags).await;
+    trio.assert_returns("orders").await;
+    trio.decoder.pause();
+    trio.run("DROP TABLE audit").await;
+    for table in ["tags", "audit"] {
+        trio.run(&format!("CREATE TABLE {table} (id int PRIMARY KEY)")).await;
+        trio.run(&format!("ALTER TABLE {table} OWNER TO app")).await;
+    }
+    trio.decoder.resume();
+    trio.assert_returns("tags").await;
+    assert_kept_off(&trio, &["audit"]).await;
+}
