@@ -365,6 +365,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](short-lived-type-can-go-unseen.md)
 - Fixed: [`id>-1` was refused](sign-after-an-operator-is-refused.md)
 - Fixed: [A primary that died in silence made replicas show commits that its standby lacked](silent-primary-makes-replicas-show-lost-commits.md)
+- Fixed: [In a block with a handler, a cast that an expression never reached was refused](simple-expression-beside-a-handler-is-refused.md)
 - Fixed: [Replicas apply the policies of a table from single-user mode, which the source ignores](single-user-tables-policy-is-applied-only-by-replicas.md)
 - Fixed: [Eighteen rare forms gave another answer than the source's](small-differences.md)
 - Fixed: [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)

@@ -291,3 +291,17 @@ async fn a_literal_beside_a_name_in_a_list_keeps_its_spaces() {
     let rare = ["SELECT id FROM t WHERE c IN ('a'::name, ' ')", "SELECT id FROM t WHERE c IN (current_user, ' ')"];
     Login { trio: &trio, user: "freshet" }.assert_alike(&["SELECT count(*) FROM t WHERE c IN ('a', ' ')"], &rare).await;
 }
+
+const CAREFUL: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, name text); INSERT INTO t VALUES (1, 'one');
+    CREATE FUNCTION same(text) RETURNS text LANGUAGE sql AS 'SELECT $1';
+    CREATE FUNCTION first_of(x text, y text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+        BEGIN RETURN coalesce(y, same(x), x::int::text); EXCEPTION WHEN others THEN RETURN 'caught'; END $$;
+    CREATE FUNCTION search(field text, x text) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+        BEGIN RETURN (SELECT count(*) FROM t WHERE CASE field WHEN 'id' THEN id = x::int ELSE name = x END);
+        EXCEPTION WHEN others THEN RETURN -1; END $$";
+
+#[tokio::test]
+async fn a_simple_expression_beside_a_handler_computes_only_what_it_reaches() {
+    assert_answered(CAREFUL, &["SELECT first_of('z', 'y')", "SELECT first_of('z', NULL)"]).await;
+}
