@@ -169,6 +169,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`verify` said "agrees" having compared nothing](documented-verify-passes-unread-tables.md)
 - Fixed: [A domain's parameter called its base type's overload](domain-parameter-calls-its-base-types-overload.md)
 - Fixed: [A domain's new constraint reached functions late](domains-constraint-reaches-functions-late.md)
+- **Open:** [In a block with a handler, a query is refused for an error in a branch that the source drops](dropped-branch-beside-a-handler-is-refused.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](dropped-column-read-from-cache.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](emptied-decoder-and-unfit-source-hide-a-restore.md)
@@ -198,6 +199,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](function-is-told-a-position-beyond-its-snapshot.md)
+- **Open:** [A call of one argument is refused if a type in any schema has its function's name](function-with-a-types-name-is-refused.md)
 - Fixed: [Text made from a function's `"char"` had the collation `C`](functions-char-gives-its-text-the-c-collation.md)
 - Fixed: [A generated column was computed without its writer's settings](generated-column-depends-on-writers-settings.md)
 - Fixed: [A stored column with `AT TIME ZONE` is computed without its writer's `timezone_abbreviations`](generated-column-with-a-writers-abbreviation.md)
@@ -239,6 +241,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A literal beside an array of a domain was not rounded](literal-beside-an-array-of-a-domain.md)
 - Fixed: [`LOCK TABLE` needed no grant](lock-table-needs-no-grant.md)
 - Fixed: [A setting in a login's options kept its backslashes](login-options-keep-their-backslashes.md)
+- **Open:** [A login trigger finds in `pg_settings` the old value of what it has just set](login-trigger-reads-old-pg-settings.md)
 - Fixed: [A lone `OUT` parameter of a row type was its first field](lone-out-parameter-of-a-row-type-is-its-first-field.md)
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
 - Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](long-names-ignore-the-encoding.md)
@@ -921,6 +924,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [psycopg failed to close a named cursor that had run no query](closing-an-unused-named-cursor-fails.md)
 - Fixed: [DECLARE failed beside a migration](declare-fails-beside-a-migration.md)
 - Fixed: [JDBC and asyncpg never recovered from ADD COLUMN](drivers-never-recover-from-a-migration.md)
+- **Open:** [Logins are refused for a moment after a login trigger's function is dropped or renamed](dropped-login-trigger-refuses-logins.md)
 - Fixed: [Damage before the first copy turned `--read auto` into `pgoutput`](early-damage-turns-auto-into-pgoutput.md)
 - Fixed: [An empty query made the DISCARD ALL after it fail](empty-query-makes-discard-all-fail.md)
 - Fixed: [A cursor that had failed could not be closed](failed-cursor-cannot-be-closed.md)
@@ -967,6 +971,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A query that no client had prepared failed beside a migration](unprepared-query-fails-beside-a-migration.md)
 - Fixed: [`user remove` took a mistyped directory for a missing user](user-remove-takes-a-typo-for-no-such-user.md)
 - Fixed: [`freshet user set`, run as root, locked everybody out](user-set-as-root-locks-everyone-out.md)
+- **Open:** [A login trigger with `current_time`, `inet_client_addr()` or a write that it catches keeps every role out](usual-login-triggers-keep-every-role-out.md)
 - Fixed: [`freshet verify` did not name a table that a replica could not read, and compared no further one there](verify-does-not-name-a-table-that-gives-xx001.md)
 - **Open:** [Behind a standby, `freshet verify` fails beside many rolled-back savepoints](verify-fails-behind-a-standby-beside-savepoints.md)
 - Fixed: [`freshet verify` failed beside frequent `TRUNCATE`s](verify-fails-beside-frequent-truncates.md)

@@ -1,6 +1,6 @@
 //! A role's session begins with the source's `ON login` triggers, or not at all.
 
-use crate::harness::{Postgres, sql, wait_for};
+use crate::harness::{Postgres, Shows, expect_failure, sql, wait_for};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 use crate::postgres_source::roles::{follow, log_in};
@@ -70,4 +70,46 @@ async fn a_login_whose_trigger_cannot_run_is_refused() {
     .await;
     trio.wait_for_refusal("acme", "25006").await;
     trio.wait_for_refusal("other", "goes on after it has set timezone").await;
+}
+
+#[tokio::test]
+async fn a_login_trigger_that_a_standby_runs_lets_its_roles_in() {
+    let trio = with_triggers(&["
+        IF session_user = 'acme' THEN PERFORM extract(hour FROM current_time); RAISE LOG '%', inet_client_addr();
+        ELSIF session_user = 'other' THEN
+            BEGIN UPDATE closed.accounts SET tenant = tenant; EXCEPTION WHEN read_only_sql_transaction THEN END;
+        END IF;"])
+    .await;
+    let promise = async {
+        for role in ["acme", "other"] {
+            let refusal = log_in(&trio.replica.sql_address, role, "postgres").await.err();
+            assert_eq!(refusal, None, "{role} is kept out");
+        }
+    };
+    expect_failure("usual-login-triggers-keep-every-role-out", Shows::Saying("is kept out"), promise).await;
+}
+
+#[tokio::test]
+async fn a_login_trigger_finds_no_old_value_in_pg_settings() {
+    let trio = with_triggers(&["
+        SET application_name = 'set';
+        PERFORM set_config('app.seen', (SELECT setting FROM pg_settings WHERE name = 'application_name'), false);"])
+    .await;
+    let promise = async {
+        if let Ok(session) = log_in(&trio.replica.sql_address, "acme", "postgres").await {
+            assert_eq!(sql(&session, "SHOW app.seen").await, ["set"], "it has read the old value");
+        }
+    };
+    expect_failure("login-trigger-reads-old-pg-settings", Shows::Saying("the old value"), promise).await;
+}
+
+#[tokio::test]
+async fn a_login_passes_just_after_its_triggers_function_is_dropped() {
+    let trio = with_triggers(&["NULL;"]).await;
+    trio.replica_as("acme").await;
+    trio.run("DROP FUNCTION closed.step0 CASCADE").await;
+    trio.catch_up(&trio.replica).await;
+    let refusal = log_in(&trio.replica.sql_address, "acme", "postgres").await.err();
+    let promise = async { assert_eq!(refusal, None, "acme is kept out") };
+    expect_failure("dropped-login-trigger-refuses-logins", Shows::SometimesSaying("is kept out"), promise).await;
 }

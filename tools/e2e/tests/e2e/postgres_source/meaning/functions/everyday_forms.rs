@@ -305,3 +305,26 @@ const CAREFUL: &str = "
 async fn a_simple_expression_beside_a_handler_computes_only_what_it_reaches() {
     assert_answered(CAREFUL, &["SELECT first_of('z', 'y')", "SELECT first_of('z', NULL)"]).await;
 }
+
+#[tokio::test]
+async fn a_query_beside_a_handler_may_have_a_branch_that_planning_drops() {
+    let trio = Trio::start(CAREFUL).await;
+    let login = Login { trio: &trio, user: "freshet" };
+    login.assert_alike(&["SELECT search('id', '1')"], &[]).await;
+    let promise = login.assert_alike(&["SELECT search('name', 'one')"], &[]);
+    expect_failure("dropped-branch-beside-a-handler-is-refused", Shows::Saying("0A000"), promise).await;
+}
+
+#[tokio::test]
+async fn a_function_may_have_the_name_of_a_type_that_its_call_cannot_mean() {
+    let trio = Trio::start(
+        "CREATE TYPE user_role AS ENUM ('admin'); CREATE DOMAIN email AS text; CREATE SCHEMA api;
+         CREATE FUNCTION user_role(id bigint) RETURNS text RETURN 'admin';
+         CREATE FUNCTION api.email(login text) RETURNS text RETURN login || '@example.com'",
+    )
+    .await;
+    let login = Login { trio: &trio, user: "freshet" };
+    login.assert_alike(&["SELECT user_role(1::bigint), api.email('a'::text)"], &[]).await;
+    let promise = login.assert_alike(&["SELECT user_role(1)", "SELECT api.email('a')"], &[]);
+    expect_failure("function-with-a-types-name-is-refused", Shows::Saying("also the name of a type"), promise).await;
+}
