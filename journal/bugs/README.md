@@ -969,6 +969,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [With `pgoutput`, a table is set aside if its key's composite type has ever lost a field](type-that-lost-a-field-before-its-table-was-made-is-no-key.md)
 - Fixed: [In a transaction, a statement failed if a migration came between its Parse and its Execute](uncached-asyncpg-fails-beside-a-migration.md)
 - Fixed: [A query that no client had prepared failed beside a migration](unprepared-query-fails-beside-a-migration.md)
+- **Open:** [With `--publication` and `--exclude`, an upgrade or a restart can exclude tables that are not published yet](unpublished-table-is-taken-for-an-excluded-one.md)
 - Fixed: [`user remove` took a mistyped directory for a missing user](user-remove-takes-a-typo-for-no-such-user.md)
 - Fixed: [`freshet user set`, run as root, locked everybody out](user-set-as-root-locks-everyone-out.md)
 - **Open:** [A login trigger with `current_time`, `inet_client_addr()` or a write that it catches keeps every role out](usual-login-triggers-keep-every-role-out.md)

@@ -531,3 +531,25 @@ async fn a_restore_between_two_readings_keeps_only_the_excluded_table_off() {
     trio.assert_returns("tags").await;
     assert_kept_off(&trio, &["audit"]).await;
 }
+
+#[tokio::test]
+async fn a_table_that_was_seen_outside_the_publication_is_in_no_doubt_after_a_restart() {
+    let schema = format!("{ORDERS} {AUDIT} CREATE ROLE app; CREATE PUBLICATION chosen FOR TABLE orders, audit");
+    let flags = [PGOUTPUT, ["--publication", "chosen"], ["--exclude", "audit"]].concat();
+    let mut trio = Trio::start_with(&schema, &flags).await;
+    trio.run("CREATE TABLE tags (name text PRIMARY KEY)").await;
+    trio.run("ALTER TABLE tags OWNER TO app").await;
+    trio.assert_returns("orders").await;
+    trio.run("DROP TABLE audit").await;
+    trio.assert_returns("orders").await;
+    trio.decoder.kill();
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_returns("orders").await;
+    trio.run("ALTER PUBLICATION chosen ADD TABLE tags").await;
+    let replica = trio.catch_up(&trio.replica).await;
+    let refusal = replica.simple_query("TABLE tags").await.err();
+    let is_missing = refusal.is_some_and(|it| it.code().is_some_and(|state| state.code() == "42P01"));
+    let promise = async { assert!(!is_missing, "tags is kept off") };
+    expect_failure("unpublished-table-is-taken-for-an-excluded-one", Shows::Saying("tags is kept off"), promise).await;
+}
