@@ -291,3 +291,40 @@ async fn a_literal_beside_a_name_in_a_list_keeps_its_spaces() {
     let rare = ["SELECT id FROM t WHERE c IN ('a'::name, ' ')", "SELECT id FROM t WHERE c IN (current_user, ' ')"];
     Login { trio: &trio, user: "freshet" }.assert_alike(&["SELECT count(*) FROM t WHERE c IN ('a', ' ')"], &rare).await;
 }
+
+const CAREFUL: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, name text); INSERT INTO t VALUES (1, 'one');
+    CREATE FUNCTION same(text) RETURNS text LANGUAGE sql AS 'SELECT $1';
+    CREATE FUNCTION first_of(x text, y text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+        BEGIN RETURN coalesce(y, same(x), x::int::text); EXCEPTION WHEN others THEN RETURN 'caught'; END $$;
+    CREATE FUNCTION search(field text, x text) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+        BEGIN RETURN (SELECT count(*) FROM t WHERE CASE field WHEN 'id' THEN id = x::int ELSE name = x END);
+        EXCEPTION WHEN others THEN RETURN -1; END $$";
+
+#[tokio::test]
+async fn a_simple_expression_beside_a_handler_computes_only_what_it_reaches() {
+    assert_answered(CAREFUL, &["SELECT first_of('z', 'y')", "SELECT first_of('z', NULL)"]).await;
+}
+
+#[tokio::test]
+async fn a_query_beside_a_handler_may_have_a_branch_that_planning_drops() {
+    let trio = Trio::start(CAREFUL).await;
+    let login = Login { trio: &trio, user: "freshet" };
+    login.assert_alike(&["SELECT search('id', '1')"], &[]).await;
+    let promise = login.assert_alike(&["SELECT search('name', 'one')"], &[]);
+    expect_failure("dropped-branch-beside-a-handler-is-refused", Shows::Saying("0A000"), promise).await;
+}
+
+#[tokio::test]
+async fn a_function_may_have_the_name_of_a_type_that_its_call_cannot_mean() {
+    let trio = Trio::start(
+        "CREATE TYPE user_role AS ENUM ('admin'); CREATE DOMAIN email AS text; CREATE SCHEMA api;
+         CREATE FUNCTION user_role(id bigint) RETURNS text RETURN 'admin';
+         CREATE FUNCTION api.email(login text) RETURNS text RETURN login || '@example.com'",
+    )
+    .await;
+    let login = Login { trio: &trio, user: "freshet" };
+    login.assert_alike(&["SELECT user_role(1::bigint), api.email('a'::text)"], &[]).await;
+    let promise = login.assert_alike(&["SELECT user_role(1)", "SELECT api.email('a')"], &[]);
+    expect_failure("function-with-a-types-name-is-refused", Shows::Saying("also the name of a type"), promise).await;
+}
