@@ -85,7 +85,13 @@ async fn a_dump_fails_while_the_source_has_a_large_object() {
         trio.run("SELECT lo_unlink(body) FROM documents; DELETE FROM documents").await;
         if !crate::harness::reads_wal() {
             assert_mentions(&error_of(&mut documented_dump(&trio)), &["pg_largeobject_metadata"]);
-            trio.run("REINDEX TABLE pg_largeobject_metadata").await;
+            // A new index has the deleted row too, until every snapshot and the slot have moved past that.
+            let is_empty = "SELECT WHERE pg_relation_size('pg_largeobject_metadata_oid_index') = 8192";
+            wait_for("an empty index", async || {
+                trio.run("CHECKPOINT; REINDEX TABLE pg_largeobject_metadata").await;
+                trio.run(is_empty).await.pop()
+            })
+            .await;
         }
         wait_for("there to be none", async || replica.simple_query(count).await.ok()).await;
     }
