@@ -175,6 +175,13 @@ async fn assert_spilled_once(afterwards: &str) {
     let value = format!("string_agg(md5(random()::text), '') FROM generate_series(1, {ROW_BYTES} / 32)");
     // The first is sure to reach the translator only with what follows it.
     let rows = format!("INSERT INTO documents (body) SELECT {value};").repeat(2) + afterwards;
+    // A new log fills a spare segment with zeros in the background, and those are no rows.
+    let is_full_spare = |file: std::fs::DirEntry| {
+        file.path().extension().is_some_and(|it| it == "spare")
+            && file.metadata().is_ok_and(|it| it.len() == freshet_log::LogOptions::default().segment_bytes)
+    };
+    let log = trio.decoder.data.join("stream/commits");
+    wait_for("a spare segment", async || log.read_dir().ok()?.flatten().any(is_full_spare).then_some(())).await;
     let before = written_bytes();
     for statement in [&rows, "COMMIT"] {
         for job in &jobs[..4] {
