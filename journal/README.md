@@ -366,5 +366,6 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [442](442-open-bugs-with-no-test.md) Open bugs that have no test yet
 - [444](444-what-the-second-fixes-cost.md) What the second fixes cost
 - [447](447-what-the-third-fixes-cost.md) What the third fixes cost
+- [448](448-after-the-third-fixes.md) The state after the third fixes
 
 <!-- to here. -->

@@ -866,6 +866,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](reads-queue-behind-jobs-for-wide-rows.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](reconnect-makes-small-commits-wait.md)
 - Fixed: [Records' types took memory without bound](records-shapes-are-never-freed.md)
+- **Open:** [After a `REINDEX`, a small table's count holds up queries of other tables too](recount-holds-up-readers-of-all-tables.md)
 - Fixed: [An emptied standby decoder could not refill, and `verify` then asked it](refill-meets-a-trimmed-spool.md)
 - Fixed: [A statement of very many subqueries took six times its claim](refused-statement-takes-six-times-its-claim.md)
 - Fixed: [`REINDEX CONCURRENTLY` could cost a copy of a table with two unique indexes and no primary key](reindex-concurrently-costs-a-copy.md)
@@ -874,6 +875,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](replica-that-catches-up-with-wide-rows-exceeds-memory.md)
 - Fixed: [Reports after many jobs with random keys can take a replica over its least budget](reports-over-many-jobs-can-pass-the-least-budget.md)
 - Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](reports-that-lengthen-rows-exceed-memory.md)
+- **Open:** [With text in a key, commits after a restart of the source wait until all its collations and time zones have been read](restart-waits-for-all-collations-and-zones.md)
 - Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](retained-spools-exceed-decoder-memory.md)
 - Fixed: [A row that grows a column at a time takes a replica far beyond its memory](row-grown-by-updates-overruns-replica.md)
 - Fixed: [A row stayed too large after its long column was dropped](row-stays-too-large-after-its-column-is-dropped.md)
@@ -897,6 +899,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Unsent pages of the catalog took a small decoder over its budget](unsent-catalog-pages-overrun-a-small-decoder.md)
 - Fixed: [`ANALYZE` or `ALTER INDEX` before `REINDEX CONCURRENTLY` cost a copy while the catalog was polled](upkeep-before-reindex-concurrently-costs-a-copy.md)
 - **Open:** [Long values that are computed within an expression take a node over its budget](values-within-expressions-exceed-memory.md)
+- **Open:** [With one host in the URL, a wait that spans a reconnection takes a second more](wait-across-a-reconnection-takes-a-second-more.md)
 - Fixed: [`WAIT FOR LSN` times out even for an old LSN until a decoder that has reconnected has caught up](wait-for-an-old-lsn-times-out-while-a-copy-waits.md)
 - Fixed: [Of twenty `INSERT ... SELECT` that waited for one row, six got `53200`](waiting-inserts-of-reports-are-refused.md)
 - Fixed: [With `--read wal`, open jobs with long values make their table refuse queries](wal-open-jobs-with-long-values.md)
