@@ -8,9 +8,10 @@ use super::right_or_refused::try_sql;
 use super::{ORDERS, Trio};
 use crate::harness::{Shows, expect_failure, sql, wait_for};
 
-async fn expect_delay(bug: &str, took: Duration, millis_max: u128) {
-    let promise = async { assert!(took.as_millis() <= millis_max, "it was held up for {took:?}") };
-    expect_failure(bug, Shows::SometimesSaying("it was held up"), promise).await;
+const HELD_UP: Shows = Shows::SometimesSaying("it was held up");
+
+async fn assert_at_most(took: Duration, millis_max: u128) {
+    assert!(took.as_millis() <= millis_max, "it was held up for {took:?}");
 }
 
 /// How long a wait takes for the first commit after a restart of the source.
@@ -27,13 +28,14 @@ async fn wait_after_a_restart(schema: &str) -> Duration {
 
 #[tokio::test]
 async fn a_wait_that_spans_a_reconnection_ends_with_it() {
-    expect_delay("wait-across-a-reconnection-takes-a-second-more", wait_after_a_restart("").await, 900).await;
+    let took = wait_after_a_restart("").await;
+    expect_failure("wait-across-a-reconnection-takes-a-second-more", HELD_UP, assert_at_most(took, 900)).await;
 }
 
 #[tokio::test]
 async fn a_collated_key_does_not_hold_up_commits_after_a_restart() {
     let took = wait_after_a_restart(r#"CREATE TABLE accounts (name text COLLATE "und-x-icu" PRIMARY KEY);"#).await;
-    expect_delay("restart-waits-for-all-collations-and-zones", took, 900).await;
+    expect_failure("restart-waits-for-all-collations-and-zones", HELD_UP, assert_at_most(took, 900)).await;
 }
 
 #[tokio::test]
@@ -60,5 +62,5 @@ async fn a_recount_holds_up_no_reader_of_another_table() {
         _ = join_all(until_shown) => {}
         () = read_orders => {}
     }
-    expect_delay("recount-holds-up-readers-of-all-tables", slowest, 50).await;
+    expect_failure("recount-holds-up-readers-of-all-tables", HELD_UP, assert_at_most(slowest, 50)).await;
 }
