@@ -30,7 +30,7 @@ async fn a_lock_on_the_list_of_large_objects_costs_the_sources_log_one_error() {
     let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     trio.assert_returns("orders").await;
     let locker = trio.begin("LOCK pg_largeobject_metadata").await;
-    let errors = || trio.postgres.log().matches("to_json(EXISTS (SELECT FROM pg_largeobject_metadata))").count();
+    let errors = || trio.postgres.log().matches("to_json(EXISTS (SELECT FROM pg_largeobject_metadata)").count();
     let at_first = wait_for("a look", async || Some(errors()).filter(|&errors| errors > 0)).await;
     let has_more = allow_for(4, wait_for("more", async || (errors() > at_first + 1).then_some(()))).await;
     assert!(!has_more, "the errors go on");
