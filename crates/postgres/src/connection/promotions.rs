@@ -54,7 +54,9 @@ impl PromotionWatch {
     /// Ends once another host is the primary of a later timeline than `ours`, or the address of the
     /// pinned server leads to another. The hosts are awaited from this call on.
     pub fn run(&self, source: &Source, ours: u32) -> impl Future<Output = Result<Infallible>> {
-        let (others, wanted) = (hosts::others(&source.server), self.look_wanted.subscribe());
+        let (others, mut wanted) = (hosts::others(&source.server), self.look_wanted.subscribe());
+        // A wait may have asked while no session was watching.
+        wanted.mark_changed();
         let awaited = if others.is_empty() { std::slice::from_ref(&source.server) } else { &others };
         self.cleared_at.send_replace(awaited.iter().map(|host| (host.to_string(), None)).collect());
         async move {

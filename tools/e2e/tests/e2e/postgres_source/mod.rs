@@ -10,6 +10,7 @@ mod budgets;
 mod busy_copies;
 mod check;
 mod copies;
+mod delays;
 mod differential;
 mod drivers;
 mod dumps;
