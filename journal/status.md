@@ -3,11 +3,13 @@
 The work since `794afb5a` mends lost rows, wrong answers and leaks, and makes the tests quicker and steadier. No speed work has begun.
 [448](448-after-the-third-fixes.md) has the state before, and [440](440-the-fourth-stage.md) the measurements of speed.
 
+**None of it has passed a whole run, so none of it is released.** The last run failed one test. That is mended, and no whole run has followed.
+
 **A first attempt at all this was lost.** It never passed the tests, and `794afb5a` itself then failed three by chance. Everything here was written again.
 
 ## Bugs
 
-**85 are open with [an expected failure](bugs/README.md),** from 100. Of the 36 that lost data, answered wrongly or leaked, 21 are closed, two of them only in part.
+**88 are open with [an expected failure](bugs/README.md),** from 100. Of the 36 that lost data, answered wrongly or leaked, 21 are closed, two of them only in part.
 Eleven are stated limits. These four should have been mended, and are not:
 
 - [`pg_surgery` with `pgoutput`](bugs/pgoutput-misses-changes-by-pg-surgery.md), and [a decoder that has lost every trace](bugs/decoder-that-loses-every-trace-forgets-its-exclusions.md), are only narrower.
@@ -25,8 +27,8 @@ Eleven are stated limits. These four should have been mended, and are not:
 **The worst open bugs.** Rows that `CLUSTER` drops on the source stay on replicas behind `pgoutput`, for good ([one](bugs/rows-that-cluster-loses-stay-on-replicas.md),
 [two](bugs/rows-that-cluster-drops-stay-on-replicas.md)). [A repeated key is folded until the next count](bugs/repeated-key-is-folded-until-the-next-count.md). `794afb5a` has all three.
 
-**The fixes caused twelve bugs that tests found.** Three are mended, among them `pg_restore` beside an exclusion. Six are in the known issues; the worst is that
-[usual login triggers keep every role out](bugs/usual-login-triggers-keep-every-role-out.md). Three delays have their files and uncompiled tests only on the branch `elsewhere`:
+**The fixes caused twelve bugs that tests found.** Three are mended, among them `pg_restore` beside an exclusion. Nine are in the known issues; the worst is that
+[usual login triggers keep every role out](bugs/usual-login-triggers-keep-every-role-out.md). Three are delays. The last has a fix, whose effect is not measured:
 
 | Delay | Now | At `794afb5a` |
 |---|--:|--:|
@@ -45,9 +47,9 @@ One queue runs all tests (500), `make one`, `make documents` and `make check` ex
 |---|---|--:|--:|---|
 | `85401dc6` | Load 100 to 160 | 12 min | 30 min | 1 of 3,187 failed, by a race in its set-up |
 | `9a8274d1` | Load 85 to 125 | 8 min | 19 min | 3 of 3,280 failed, each outdated by a fix |
-GATE3
+| `936ddb11` | Nothing else | 3.5 min | 14 min | 1 of 3,297 failed, by a race in its set-up |
 
-Not shown: 12 minutes warm and 20 cold, three clean runs, and a result within 60 s of an edit. No `Sometimes` marker has become a pause point, and there are two more.
+Not shown: 12 minutes warm and 20 cold, three clean runs, and a result within 60 s of an edit. No `Sometimes` marker has become a pause point, and there are five more.
 
 **Tests that were changed after they failed.** [506](506-changed-tests-reviewed.md) is an independent, model-run review of those up to `9a8274d1`.
 
@@ -55,7 +57,8 @@ Not shown: 12 minutes warm and 20 cold, three clean runs, and a result within 60
 - The random loads run no `CLUSTER` after a rollback to a savepoint. That narrows them around an open bug, which has a test of its own.
 - A test of takeovers holds its writers during a restart. That hides a false warning of lost commits, which has no test.
 - Two tests of restores no longer exercise what they did. Five tests of failovers have a silent death in the place of a crash.
-- Not reviewed: a test behind a lone standby sets `max_source_silence = 0`, a test of dumps repeats `REINDEX`, a test of the source's log matches less of a query's text, and a new test of dumps expects other words.
+- Not reviewed: a test that counts a decoder's writes now waits until its log's spare segment is filled. Those 64 MB of zeros fell into its window in 1 of 64 runs, and in none of 200 since.
+  Nor these: a test behind a lone standby sets `max_source_silence = 0`, a test of dumps repeats `REINDEX`, a test of the source's log matches less of a query's text, and a new test of dumps expects other words.
 
 ## Promises
 
@@ -65,14 +68,15 @@ An upgrade from `794afb5a` with a job open cost no copy, once behind each front 
 
 ## What the fixes cost
 
-COST
+Not measured yet.
 
-## Unfinished, on branches
+## Unfinished
 
-| Branch | Has | Needs |
+The branch `later` has both of these, merged with all the rest. Clippy passes on it.
+
+| Part | Has | Needs |
 |---|---|---|
-| `layout-split` | `sql` as four crates, with a largest import cycle of 13 files in place of 75, and a test of cycles | Clippy, a whole run, and the rate of short queries |
-| `catalog` | A checkpoint of the catalog that survives restarts, takeovers and failovers. In one small, crowded run replicas were fresh in 0.4 s, and 2.9 s after a failover, with no copy | A whole run. Six mends by reading are untested. Polling is still the fallback. Its entry 520 lists the rest |
-| `elsewhere` | The three delays above, and a fix of the last | Compiling |
+| Layout | `sql` as four crates, with a largest import cycle of 13 files in place of 75, and a test of cycles | A whole run, and the rate of short queries |
+| Catalog | A checkpoint of the catalog that survives restarts, takeovers and failovers. In one small, crowded run replicas were fresh in 0.4 s, and 2.9 s after a failover, with no copy | A whole run. Six mends by reading are untested. Polling is still the fallback. Its entry 520 lists the rest |
 
 Throughput, reads, statements, managed services, scale and whole servers are not begun.
