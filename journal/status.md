@@ -68,15 +68,27 @@ An upgrade from `794afb5a` with a job open cost no copy, once behind each front 
 
 ## What the fixes cost
 
-Not measured yet.
+`794afb5a` and `936ddb11` ran in turn, three times, on 32 idle cores behind PostgreSQL 18: 15,000 small transactions a second beside four jobs, with 2 million rows.
+Every answer was right, and `make demo` passes. **With the WAL the fixes may cost something,** which is not traced.
+
+| Each of three runs | `794afb5a` | `936ddb11` |
+|---|---|---|
+| Worst lag with the WAL, ms | 52, 59, 60 | 90, 45, 85 |
+| The source's p99 with the WAL, ms | 175, 26, 52 | 213, 181, 220 |
+| The jobs' rate with the WAL, thousand rows a second | 134, 142, 133 | 129, 134, 127 |
+| Worst lag with `pgoutput`, s | 6.1, 5.6, 5.0 | 5.5, 5.9, 6.0 |
+| A standby's worst lag, ms | 241, 183, 240 | 265, 196, 233 |
+| The source's p99 beside a standby, ms | 3,924, 521, 124 | 139, 38, 266 |
+
+Median lag is the same, at 5.5 ms. Three kinds of short query showed no clear change, in runs that were cut short.
 
 ## Unfinished
 
-The branch `later` has both of these, merged with all the rest. Clippy passes on it.
+The branch `later` has both of these, merged with all the rest. Clippy passes on it, as do 357 runs of the tests of the WAL, recovery, exclusions, counts and takeovers.
 
 | Part | Has | Needs |
 |---|---|---|
 | Layout | `sql` as four crates, with a largest import cycle of 13 files in place of 75, and a test of cycles | A whole run, and the rate of short queries |
-| Catalog | A checkpoint of the catalog that survives restarts, takeovers and failovers. In one small, crowded run replicas were fresh in 0.4 s, and 2.9 s after a failover, with no copy | A whole run. Six mends by reading are untested. Polling is still the fallback. Its entry 520 lists the rest |
+| Catalog | A checkpoint of the catalog that survives restarts, takeovers and failovers. In one small, crowded run replicas were fresh in 0.4 s, and 2.9 s after a failover, with no copy | A whole run. Four mends by reading have no test. Polling is still the fallback. Its entry 520 lists the rest |
 
 Throughput, reads, statements, managed services, scale and whole servers are not begun.
