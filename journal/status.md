@@ -3,7 +3,8 @@
 The work since `794afb5a` mends lost rows, wrong answers and leaks, and makes the tests quicker and steadier. No speed work has begun.
 [448](448-after-the-third-fixes.md) has the state before, and [440](440-the-fourth-stage.md) the measurements of speed.
 
-**None of it has passed a whole run, so none of it is released.** The last run failed one test. That is mended, and no whole run has followed.
+**None of it has passed a whole run, so none of it is released.** The last run failed `wal::spared_copies::a_copy_meets_a_new_label_before_the_stream_does`, which gave up
+waiting for the copy. It passed in the three runs before. The cause is not traced, and may be the product's.
 
 **A first attempt at all this was lost.** It never passed the tests, and `794afb5a` itself then failed three by chance. Everything here was written again.
 
@@ -48,6 +49,7 @@ One queue runs all tests (500), `make one`, `make documents` and `make check` ex
 | `85401dc6` | Load 100 to 160 | 12 min | 30 min | 1 of 3,187 failed, by a race in its set-up |
 | `9a8274d1` | Load 85 to 125 | 8 min | 19 min | 3 of 3,280 failed, each outdated by a fix |
 | `936ddb11` | Nothing else | 3.5 min | 14 min | 1 of 3,297 failed, by a race in its set-up |
+| `e9b31387` | Nothing else | 3 min | 15 min | 1 of 3,303 failed, untraced |
 
 Not shown: 12 minutes warm and 20 cold, three clean runs, and a result within 60 s of an edit. No `Sometimes` marker has become a pause point, and there are five more.
 
