@@ -15,5 +15,5 @@ then gives the earlier groups the most. So `substring('abcd' FROM 'a|ab|abc')` i
 
 **Choice.** With no alternatives, no repeated group and quantifiers of one kind, the two agree: the ways to match are closed under taking the later of each
 boundary, so the first that greed finds is also the longest in every part. For other patterns the crate's lower layer finds the longest or shortest end. If groups
-are wanted, [a small walk](../crates/sql/src/scalar/functions/regex/ways.rs) lists every way to match up to that end, and we refuse unless they all agree. It is much
+are wanted, [a small walk](../crates/scalar/src/functions/regex/ways.rs) lists every way to match up to that end, and we refuse unless they all agree. It is much
 slower than the crate, and gives up after 200,000 steps.

@@ -8,5 +8,5 @@
 - **Cause:** Only one statement at a time may wait for room, and the next began its wait when it got the turn.
 - **Fix:** If the one before it has waited in vain, a statement's time in the queue counts towards its own wait. Behind those that
   succeed it does not, so statements that fit only one at a time still take turns for as long as they need.
-- **Test:** `statements_that_find_no_room_to_gather_wait_for_it_together` in `crates/sql/src/memory/tests.rs`.
+- **Test:** `statements_that_find_no_room_to_gather_wait_for_it_together` in `crates/context/src/memory/tests.rs`.
 - **Cost:** None measured. Each still gathers once more before it fails.

@@ -9,7 +9,7 @@
   a compaction built an index of 100 MB for a file of 8 MB. Of a huge row, the allocator kept freed copies for half a second, and a compaction
   held one for each of its files.
 - **Fix:**
-  - Sets, keys, sorts for `FOR UPDATE`, rows that a portal holds back, and savepoints are [tallied](../../crates/sql/src/memory/tally.rs) in the reports' memory.
+  - Sets, keys, sorts for `FOR UPDATE`, rows that a portal holds back, and savepoints are [tallied](../../crates/context/src/memory/tally.rs) in the reports' memory.
     One statement at a time waits for more; others drop what they have, and begin again. A list of keys that does not fit becomes the range that it spans.
   - An upsert asks its transaction whether it has written a key, so it remembers none, and takes any number of rows in any order.
   - A lock weighs its key. A file's index counts towards its size, and no part of it is pinned below the first level.

@@ -12,7 +12,7 @@
   only text that reads back as the same tree. Each literal that the binder reads as a date, a time or a `regclass` is
   spelled out first. Later columns are hidden from names and `*`, but not from the whole row.
 - **Test:** `tools/e2e/tests/sql/stored_text.slt`, where 14 statements differed from PostgreSQL without the fix,
-  and `a_query_is_stored_as_text_that_reads_as_the_same_query` in `crates/sql/src/syntax/tests.rs`.
+  and `a_query_is_stored_as_text_that_reads_as_the_same_query` in `crates/syntax/src/tests.rs`.
 - **Cost:** A view whose text would not read back is `0A000`; we know of none. Views that were stored earlier are not
   mended.
 - **Attack:** Of some seventy views, two were wrong: `'01/02/2020' IN (day, written)`, and the like with `BETWEEN`, had the literal

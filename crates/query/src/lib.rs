@@ -97,7 +97,8 @@ impl QueryEngine for Reports {
         row_reservation: Arc<RowReservation>,
     ) -> SqlResult<Box<dyn QueryRows>> {
         let (frame, calls) = Frame::of_report(view.clone());
-        let framed = Context { frame, settings: settings_of_report(statement, parameters, context), ..context.clone() };
+        let mut framed = Context { frame, ..context.clone() };
+        framed.session.settings = settings_of_report(statement, parameters, context);
         let report = bind::bind(statement, parameters, view.clone(), &framed, None)?;
         let third_plan = (report.has_third_plan && !row_reservation.is_for_a_write()).then(|| {
             Box::new(ThirdPlan {
@@ -137,8 +138,11 @@ impl QueryEngine for Reports {
             let (columns, bind::Report { plan, columns: members, reads_hidden, explain, .. }) =
                 (report.output_columns(), report);
             // The caller may hold memory for wide rows itself, so this must not wait for that for ever.
-            let batches =
-                Some(self.engine.start_nested(plan, RowReservation::new(context.memory.clone(), true), context));
+            let batches = Some(self.engine.start_nested(
+                plan,
+                RowReservation::new(context.runtime.memory.clone(), true),
+                context,
+            ));
             let mut rows = Rows {
                 columns,
                 reads_hidden,

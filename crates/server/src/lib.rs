@@ -37,7 +37,7 @@ use freshet_sql::indexes::Indexes;
 use freshet_sql::memory::{Backlogs, Memory};
 use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::rights::MirroredGrants;
-use freshet_sql::statement::{Cluster, Context, User};
+use freshet_sql::statement::{Cluster, Context, Runtime, SessionState, User};
 use freshet_types::database::{Database, Sessions};
 use freshet_types::{Fault, SqlError, SqlResult, SqlState};
 use futures::future::OptionFuture;
@@ -195,14 +195,17 @@ impl Server {
 
     fn context(&self, user: User, database: Arc<dyn Database>, activity: Arc<Activity>) -> Context {
         let (random, helpers, plans) = (self.env.random.clone(), self.helpers.clone(), self.plans.clone());
-        Context {
+        let runtime = Runtime {
             cluster: self.cluster.clone(),
-            user,
             logins: self.logins.clone(),
-            interrupt: activity.interrupt.clone(),
             activities: self.registry.activities(),
-            activity,
-            ..Context::new(random, database, self.reports.clone(), helpers, plans, self.memory.clone())
+            ..Runtime::new(random, database, self.reports.clone(), helpers, plans, self.memory.clone())
+        };
+        let interrupt = activity.interrupt.clone();
+        Context {
+            session: SessionState { user, activity, ..SessionState::default() },
+            interrupt,
+            ..Context::new(runtime)
         }
     }
 }

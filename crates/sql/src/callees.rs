@@ -33,7 +33,7 @@ pub async fn await_definitions(text: &str, context: &Context) -> SqlResult<()> {
 }
 
 fn read_definitions(text: &str, context: &Context) -> SqlResult<()> {
-    let (view, mut context) = (latest_view(&*context.database)?, context.clone());
+    let (view, mut context) = (latest_view(&*context.runtime.database)?, context.clone());
     if !context.locale.overrides.are_those_of(&*view)? {
         context.locale.overrides = Arc::new(SourceOverrides::read(&*view)?);
     }

@@ -1,44 +1,36 @@
-//! SQL statements: parsing, binding, writes, reads by key and the system tables. They run against a
+//! SQL statements: writes, short queries and the system tables. They run against a
 //! [`Database`](freshet_types::database::Database), and hand analytical queries to a [`statement::QueryEngine`].
 //!
 //! ```text
-//! syntax      text to commands                    scalar   typed expressions and functions
-//! namespace   which table a name means            system   pg_catalog and other computed tables
-//! plan        writes, DDL and short queries       wait     reading one's own writes on a replica
-//! statement   what a running statement is given   memory   what sessions may hold
-//! lookup      finding it, and who may read it     activity what each session is doing
-//! rights      the source's roles and grants       access   holding a statement to those
-//! indexes     what a replica's indexes mean       routines the source's own functions
+//! plan      writes, DDL and short queries     system   pg_catalog and other computed tables
+//! indexes   what a replica's indexes mean
 //! ```
+//!
+//! Three crates lie beneath: `syntax` parses, `context` has what a running statement is given, and
+//! `scalar` binds and evaluates expressions. Their modules are passed on, so the crates above name only this one.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
-pub mod access;
-pub mod activity;
 pub mod callees;
-pub mod error;
 pub mod generated;
-pub mod hidden;
 pub mod hierarchy;
 pub mod indexes;
-pub mod interrupt;
-pub mod lacking_settings;
-pub mod lookup;
-pub mod memory;
-pub mod namespace;
 pub mod placement;
 pub mod plan;
-mod policies;
-pub mod quote;
-pub mod rights;
-pub mod routines;
-pub mod scalar;
-pub mod setting;
 pub mod setting_watch;
 pub mod stars;
-pub mod statement;
-pub mod syntax;
 pub mod system;
-pub mod table_wait;
 pub mod threads;
-pub mod wait;
+
+/// What a session hands to a running statement, and what it gets back.
+pub mod statement {
+    pub use freshet_context::user::{Fetcher, User};
+    pub use freshet_context::{
+        Ahead, Cluster, Context, OutputColumn, QueryEngine, QueryRows, RowSink, Runtime, SessionState, Signature,
+        TakeRows, check_width,
+    };
+}
+
+pub use freshet_context::{access, activity, hidden, interrupt, lookup, memory, namespace, rights, table_wait, wait};
+pub use freshet_scalar::{self as scalar, routines};
+pub use freshet_syntax::{self as syntax, error, lacking_settings, quote, setting};

@@ -41,7 +41,7 @@ pub fn settings_of_report(
     parameters: &[(Type, Value)],
     context: &Context,
 ) -> Option<Arc<dyn SettingValues>> {
-    let session = context.settings.clone()?;
+    let session = context.session.settings.clone()?;
     let Some(Placement { is_one_row, leading }) = Placement::of(statement) else { return Some(session) };
     let known = |call: [&ast::Expr; 2]| {
         let [name, value] = call.map(|argument| constant(argument, parameters, context));

@@ -192,11 +192,11 @@ impl Binder<'_> {
         binder.labels = context.labels.as_deref();
         binder.denial = self.denial();
         binder.named_windows = self.scopes.last().map(|scope| scope.named_windows.clone()).unwrap_or_default();
-        binder.stored_literals = context.stored_literals.as_deref();
+        binder.stored_literals = freshet_sql::scalar::StoredLiterals::of(context);
         binder.caller = Some(caller(context, !self.views.is_empty())?);
         binder.bound_calls = self.views.last().map(|view| view.calls.clone()).unwrap_or_default();
         // The source prints a view with the schema of every type that is not built in.
-        binder.search_path = Some(if self.views.is_empty() { &context.search_path } else { &NO_SCHEMAS });
+        binder.search_path = Some(if self.views.is_empty() { &context.session.search_path } else { &NO_SCHEMAS });
         binder.source_types = Some(Box::new(|reference| {
             let types: Vec<_> = context.relations()?.source_types().collect();
             let in_schema =
@@ -205,11 +205,11 @@ impl Binder<'_> {
                 in_schema(schema).is_some() || context.locale.overrides.have_type(schema, &reference.table)
             };
             if reference.schema.is_none() && context.locale.overrides.have_type_anywhere(&reference.table) {
-                context.search_path.check_known()?;
+                context.session.search_path.check_known()?;
             }
             let found = match &reference.schema {
                 Some(schema) => in_schema(schema),
-                None => context.search_path.named().find(has_one).and_then(in_schema),
+                None => context.session.search_path.named().find(has_one).and_then(in_schema),
             };
             found.map(|&(_, ty)| context.relations()?.check_settled(ty).map(|()| ty)).transpose()
         }));

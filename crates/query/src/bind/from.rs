@@ -148,7 +148,7 @@ impl Binder<'_> {
         };
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
-        self.unlisted_tables += usize::from(!self.context.user.may_read(&name));
+        self.unlisted_tables += usize::from(!self.context.session.user.may_read(&name));
         self.check_has_column(&table)?;
         self.excluded_columns.extend_from_slice(&table.excluded_columns);
         let scanned =

@@ -303,7 +303,7 @@ impl Engine {
         let (shared, context) = (self.shared.clone(), context.clone());
         Arc::new(move |plan| {
             on_own_thread(&interrupt, async || {
-                let row_reservation = RowReservation::new(context.memory.clone(), true);
+                let row_reservation = RowReservation::new(context.runtime.memory.clone(), true);
                 let mut batches = shared.start_on(&Handle::current(), plan, row_reservation, &context, 1);
                 while let Some(batch) = batches.next().await? {
                     if batch.num_rows() > 0 {

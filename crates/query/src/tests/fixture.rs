@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use freshet_env::Env;
 use freshet_sql::memory::{Backlogs, Memory, RowReservation};
 use freshet_sql::plan::{Helpers, Plans};
-use freshet_sql::statement::{Context, QueryRows};
+use freshet_sql::statement::{Context, QueryRows, Runtime, SessionState};
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
 use freshet_types::database::{Database, Isolation, Scan, Transaction, View, Zone};
 use freshet_types::{
@@ -46,20 +46,15 @@ impl Fixture {
         let answers = Backlogs::new(&env, directory.path().join("spill"), "answer");
         let memory = Memory::new(query_memory_bytes as usize, reports.reservation("sessions"), answers);
         let (database, helpers) = (Arc::new(Standby), Arc::new(Helpers::new(1)));
-        let context = Context {
+        let runtime =
+            Runtime::new(env.random.clone(), database, reports.clone(), helpers, Arc::new(Plans::new(None, 0)), memory);
+        let session = SessionState {
             transaction_time: Timestamp(1_700_000_000_000_000),
-            statement_time: Timestamp(1_700_000_001_000_000),
             read_only: true,
             after: Lsn::FIRST,
-            ..Context::new(
-                env.random.clone(),
-                database,
-                reports.clone(),
-                helpers,
-                Arc::new(Plans::new(None, 0)),
-                memory,
-            )
+            ..SessionState::default()
         };
+        let context = Context { session, statement_time: Timestamp(1_700_000_001_000_000), ..Context::new(runtime) };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }
     }
 
@@ -131,12 +126,12 @@ impl Fixture {
     }
 
     fn start_in(&self, view: Arc<dyn View>, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Box<dyn QueryRows>> {
-        self.context.query_engine.run(
+        self.context.runtime.query_engine.run(
             &parse(sql),
             parameters,
             view,
             &self.context,
-            RowReservation::new(self.context.memory.clone(), false),
+            RowReservation::new(self.context.runtime.memory.clone(), false),
         )
     }
 

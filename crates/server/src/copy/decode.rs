@@ -46,12 +46,13 @@ enum Stage {
 impl<'a> Decoder<'a> {
     pub fn new(options: &'a Options, columns: &[OutputColumn], locale: &'a Locale) -> SqlResult<Decoder<'a>> {
         let has_header = options.layout == Layout::Binary || options.header != Header::Absent;
+        let names = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
         Ok(Decoder {
             options,
             locale,
             columns: columns.to_vec(),
-            force_not_null: options.force_not_null.among(columns)?,
-            force_null: options.force_null.among(columns)?,
+            force_not_null: options.force_not_null.among(&names)?,
+            force_null: options.force_null.among(&names)?,
             buffer: Vec::new(),
             start: 0,
             scanned: 0,

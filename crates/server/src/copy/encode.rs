@@ -22,7 +22,8 @@ impl<'a> Encoder<'a> {
     pub fn new(options: &'a Options, columns: &[OutputColumn], locale: &'a Locale) -> SqlResult<Encoder<'a>> {
         let format = if options.layout == Layout::Binary { Format::Binary } else { Format::Text };
         columns.iter().try_for_each(|column| format.check_writable(column.ty, locale))?;
-        let force_quote = options.force_quote.among(columns)?;
+        let force_quote =
+            options.force_quote.among(&Vec::from_iter(columns.iter().map(|column| column.name.as_str())))?;
         Ok(Encoder { options, locale, columns: columns.to_vec(), force_quote, text: Vec::new() })
     }
 

@@ -72,7 +72,7 @@ impl Session<'_> {
                 self.settings.reset_all();
                 self.settings.set("role", None, false)?;
                 self.portals.clear();
-                self.context.activity.advisory_locks.lock().clear();
+                self.context.session.activity.advisory_locks.lock().clear();
                 self.deallocate(None)?;
                 // As after `PreventInTransactionBlock`, a later error in the pipeline must not undo it.
                 Box::pin(self.commit_implicit()).await.map(|()| Outcome::Done("DISCARD ALL"))?
@@ -90,7 +90,7 @@ impl Session<'_> {
 
     /// Runs the triggers that the source fires at a login of this role, in one transaction. An error ends the session.
     pub(super) async fn run_login_triggers(&mut self) -> SqlResult<()> {
-        let role = self.settings.now().source().and_then(|source| source.role(&self.context.user.name));
+        let role = self.settings.now().source().and_then(|source| source.role(&self.context.session.user.name));
         let Some(functions) = role.map(|role| role.login_triggers.clone()).filter(|all| !all.is_empty()) else {
             return Ok(());
         };
@@ -115,7 +115,7 @@ impl Session<'_> {
 
     /// Makes the changes that a statement's calls of `set_config` have asked for.
     pub(super) fn apply_set_config(&mut self) -> SqlResult<()> {
-        let changes = std::mem::take(&mut *self.context.setting_changes.lock());
+        let changes = std::mem::take(&mut *self.context.session.setting_changes.lock());
         changes.iter().try_for_each(|change| self.set(&change.name, change.value.as_deref(), change.is_local))
     }
 
@@ -137,7 +137,7 @@ impl Session<'_> {
 
     fn count_settings(&mut self) -> SqlResult<()> {
         let more = self.settings.counted_bytes().saturating_sub(self.settings_tally.bytes());
-        if more == 0 || self.settings_tally.try_add(more, &self.context.memory) {
+        if more == 0 || self.settings_tally.try_add(more, &self.context.runtime.memory) {
             return Ok(());
         }
         Err(out_of_memory("to keep this setting", "Give it a shorter value"))
@@ -161,7 +161,7 @@ impl Session<'_> {
             return Err(wait::holds_snapshot());
         }
         let Client { requests, replies } = &mut *self.client;
-        let status = attend(requests, replies, &self.context.interrupt, pin!(wait.run(&self.context))).await?;
+        let status = attend(requests, replies, &self.context.interrupt, pin!(wait::run(wait, &self.context))).await?;
         self.send_rows(&wait_columns(), &[vec![status]], call).await.map(|()| "WAIT")
     }
 
@@ -181,7 +181,7 @@ impl Session<'_> {
         let value_of = |name: &str| {
             Value::Text(match name {
                 "transaction_isolation" => self.isolation().to_owned(),
-                "transaction_read_only" => settings::on_or_off(self.context.read_only).to_owned(),
+                "transaction_read_only" => settings::on_or_off(self.context.session.read_only).to_owned(),
                 _ => self.settings.now().get(name).to_owned(),
             })
         };

@@ -46,7 +46,7 @@ impl Session<'_> {
     /// Lets a command's portal stop at a row limit. An EXECUTE's becomes that of its statement. A FETCH moves its cursor by
     /// the whole count at once, as in PostgreSQL, so its rows wait in memory.
     pub(super) async fn open_command(&mut self, portal: &mut Portal, limit: u64) -> SqlResult<()> {
-        let (statement, memory) = (portal.statement.clone(), self.context.memory.clone());
+        let (statement, memory) = (portal.statement.clone(), self.context.runtime.memory.clone());
         let Body::Other(command, signature @ Signature { columns: Some(_), .. }) = &statement.body else {
             return Ok(());
         };
@@ -72,7 +72,7 @@ impl Session<'_> {
             }
             _ => return Ok(()),
         };
-        portal.state = State::Open(Box::new(held.into_cursor(tag, Lsn::ZERO, self.context.database.doubts())));
+        portal.state = State::Open(Box::new(held.into_cursor(tag, Lsn::ZERO, self.context.runtime.database.doubts())));
         Ok(())
     }
 
@@ -98,12 +98,13 @@ impl Session<'_> {
         }
         let (statement, claim) = (
             Arc::new(self.prepared(body, wording, None, true)?),
-            self.context.memory.for_portal(parameters, self.portals.len())?,
+            self.context.runtime.memory.for_portal(parameters, self.portals.len())?,
         );
         let mut portal = self.new_portal(statement, parameters.to_vec(), Formats::All(Default::default()), claim);
-        let (statement, created) = (self.context.activity.doing.lock().query.clone(), self.context.statement_time);
+        let (statement, created) =
+            (self.context.session.activity.doing.lock().query.clone(), self.context.statement_time);
         let listed = OpenCursor { name: query.name.clone(), statement, is_held, created };
-        (portal.is_held, portal.listed) = (is_held, Some(self.context.activity.list_cursor(listed)));
+        (portal.is_held, portal.listed) = (is_held, Some(self.context.session.activity.list_cursor(listed)));
         self.run_for(&mut portal, Some(0), Delivery::Nowhere).await?;
         self.portals.insert(name, portal);
         Ok(())

@@ -10,6 +10,7 @@ use freshet_sql::activity::{self, OpenCursor};
 use freshet_sql::error::syntax_error;
 use freshet_sql::memory::Claim;
 use freshet_sql::plan::{Plan, PreparedTemplate, Templated};
+use freshet_sql::plan::{Plans, SessionKey};
 use freshet_sql::statement::{OutputColumn, Signature};
 use freshet_sql::syntax::{self, Command, Wording};
 use freshet_sql::system::TypeLookup;
@@ -55,7 +56,7 @@ impl Session<'_> {
         if !name.is_given() && lookup.is_none() && Box::pin(self.parse_by_template(&wording)).await? {
             return Ok(());
         }
-        let command = match self.context.plans.get(&wording, self.context.session_key()) {
+        let command = match Plans::of(&self.context).get(&wording, SessionKey::of(&self.context)) {
             Some(plan) => Some(Command::Data(plan.statement())),
             None => only_command(&wording.text)?,
         };
@@ -130,7 +131,7 @@ impl Session<'_> {
             told_signature: lookup.map(|lookup| lookup.signature(body.signature())),
             literals: Vec::new(),
             zone: self.context.locale.zone.clone(),
-            transaction_time: self.context.transaction_time,
+            transaction_time: self.context.session.transaction_time,
             wording: body.has_enum().then(|| body.with_types_kept(wording)),
             has_called_opaque_text: false.into(),
             claim: claim.into(),
@@ -148,9 +149,9 @@ impl Session<'_> {
             if let Some(Command::Data(statement)) = &command { Some(Command::Data(statement.clone())) } else { None };
         match self.prepare(command, wording).await {
             Err(denial) if denial.state == SqlState::INSUFFICIENT_PRIVILEGE && again.is_some() => {
-                self.context.user.only_describes = true;
+                self.context.session.user.only_describes = true;
                 let described = Box::pin(self.prepare(again, wording)).await;
-                self.context.user.only_describes = false;
+                self.context.session.user.only_describes = false;
                 // Any other error might tell of what the role may not see.
                 described.map_err(|error| if error.state == SqlState::CONNECTION_FAILURE { error } else { denial })
             }
@@ -282,7 +283,7 @@ impl Session<'_> {
         let codes = if columns.is_some() { bind.result_formats } else { &[] };
         let formats = Formats::new(codes, statement.columns().len(), "result")?;
         let claim = if name.is_given() {
-            self.context.memory.for_portal(&parameters, self.portals.len())?
+            self.context.runtime.memory.for_portal(&parameters, self.portals.len())?
         } else {
             Claim::default()
         };
@@ -290,7 +291,7 @@ impl Session<'_> {
             matches!(&statement.body, Body::Planned(plan) if plan.is_query_of_tables()).then(|| name.clone());
         let mut portal = self.new_portal(statement, parameters, formats, claim);
         portal.listed = name.is_given().then(|| {
-            self.context.activity.list_cursor(OpenCursor {
+            self.context.session.activity.list_cursor(OpenCursor {
                 name: activity::shown(&String::from_utf8_lossy(bind.portal)).to_owned(),
                 statement: portal.statement.text.to_string(),
                 is_held: false,
@@ -319,7 +320,7 @@ impl Session<'_> {
         let Some(portal @ Portal { state: State::Bound, .. }) = self.portals.get_mut(&name) else { return Ok(()) };
         let Body::Planned(plan) = &portal.statement.body else { return Ok(()) };
         let Client { requests, replies } = &mut *self.client;
-        if takes_snapshot && self.context.database.is_replica() {
+        if takes_snapshot && self.context.runtime.database.is_replica() {
             // The Execute will be too late to take another. No reply leaves meanwhile, as it would say that this one is taken.
             let wait = plan.await_tables(Block::query(&mut self.block), &self.context);
             tokio::select! {
@@ -336,7 +337,7 @@ impl Session<'_> {
     pub(super) async fn execute(&mut self, execute: Execute) -> SqlResult<()> {
         let name = Name::from(execute.name);
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
-        self.context.activity.begin(&portal.statement.text, self.context.statement_time);
+        self.context.session.activity.begin(&portal.statement.text, self.context.statement_time);
         self.start_statement();
         let ends_failure = portal.statement.ends_failure();
         let is_empty = matches!(portal.statement.body, Body::Empty(_));

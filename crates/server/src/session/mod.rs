@@ -80,9 +80,9 @@ impl<'a> Session<'a> {
         if let Some(source) = settings.source() {
             context.locale.collations = source.collations.clone();
             context.locale.overrides = source.overrides.clone();
-            context.source = Some(source.identity.clone());
+            context.session.source = Some(source.identity.clone());
         }
-        context.activity.doing.lock().application = settings.get("application_name").to_owned();
+        context.session.activity.doing.lock().application = settings.get("application_name").to_owned();
         Session {
             client,
             clock,
@@ -151,7 +151,8 @@ impl<'a> Session<'a> {
     /// What `transaction_timeout` leaves to the open transaction, or to one that begins now.
     fn transaction_time_left(&self) -> Option<Duration> {
         let timeout = self.settings.now().transaction_timeout()?;
-        let spent = self.block.as_ref().map_or(0.0, |_| self.clock.now().seconds_since(self.context.transaction_time));
+        let spent =
+            self.block.as_ref().map_or(0.0, |_| self.clock.now().seconds_since(self.context.session.transaction_time));
         Some(timeout.saturating_sub(Duration::from_secs_f64(spent.max(0.0))))
     }
 
@@ -220,7 +221,7 @@ impl<'a> Session<'a> {
 
     /// If the node is not ready, the statement that follows will say so.
     async fn refresh_from_source(&mut self) {
-        if let Ok(Some(source)) = self.source_defaults.get(&*self.context.database, REFRESH_PERIOD).await {
+        if let Ok(Some(source)) = self.source_defaults.get(&*self.context.runtime.database, REFRESH_PERIOD).await {
             self.context.locale.collations = source.collations.clone();
             self.context.locale.overrides = source.overrides.clone();
             self.next_refresh = Some(Instant::now() + REFRESH_PERIOD);
@@ -258,7 +259,7 @@ impl<'a> Session<'a> {
         }
         self.client.replies.report(Severity::Error, &error);
         self.context.interrupt.clear();
-        self.context.setting_changes.lock().clear();
+        self.context.session.setting_changes.lock().clear();
         self.abort().await;
         Ok(())
     }
@@ -271,9 +272,11 @@ impl<'a> Session<'a> {
             let known: Vec<_> = std::mem::replace(&mut self.reported, self.settings.now().clone()).reported().collect();
             let changed = self.reported.reported().filter(|status| !known.contains(status));
             changed.for_each(|status| self.client.replies.send(status));
-            self.reported.get("application_name").clone_into(&mut self.context.activity.doing.lock().application);
+            self.reported
+                .get("application_name")
+                .clone_into(&mut self.context.session.activity.doing.lock().application);
         }
-        self.context.activity.rest(match self.status() {
+        self.context.session.activity.rest(match self.status() {
             TransactionStatus::Idle => State::Idle,
             TransactionStatus::Transaction => State::InTransaction,
             TransactionStatus::Error => State::InFailedTransaction,
@@ -283,26 +286,26 @@ impl<'a> Session<'a> {
 
     fn start_statement(&mut self) {
         self.context.statement_time = self.clock.now();
-        self.context.search_path = self.settings.now().search_path().clone();
-        self.context.user.assumed_role = self.settings.now().assumed_role().cloned();
+        self.context.session.search_path = self.settings.now().search_path().clone();
+        self.context.session.user.assumed_role = self.settings.now().assumed_role().cloned();
         self.context.locale.zone = self.settings.now().zone().clone();
         self.context.locale.escapes_bytea = self.settings.now().escapes_bytea();
         self.context.locale.conventions = self.settings.now().conventions();
         self.context.locale.prepared_in = None;
-        self.context.isolation = self.isolation();
-        self.settings.now().show_to(&mut self.context.settings);
-        self.context.unfollowed_setting = self.settings.now().unfollowed().cloned();
-        if self.context.isolation == SERIALIZABLE {
+        self.context.session.isolation = self.isolation();
+        self.settings.now().show_to(&mut self.context.session.settings);
+        self.context.session.unfollowed_setting = self.settings.now().unfollowed().cloned();
+        if self.context.session.isolation == SERIALIZABLE {
             let problem = DatabaseSettings::problem("default_transaction_isolation", Some(SERIALIZABLE));
-            self.context.unfollowed_setting =
+            self.context.session.unfollowed_setting =
                 problem.map(|it| Arc::new(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, it)));
         }
-        self.context.in_transaction = self.has_queried();
-        self.context.has_cursors = !self.context.in_transaction && self.has_held_cursors();
-        self.context.allows_nested_loops = self.settings.now().allows_nested_loops();
-        self.context.allows_index_scans = self.settings.now().allows_index_scans();
-        self.context.max_staleness = self.settings.now().max_staleness();
-        self.context.max_source_silence = self.settings.now().max_source_silence();
+        self.context.session.in_transaction = self.has_queried();
+        self.context.session.has_cursors = !self.context.session.in_transaction && self.has_held_cursors();
+        self.context.session.allows_nested_loops = self.settings.now().allows_nested_loops();
+        self.context.session.allows_index_scans = self.settings.now().allows_index_scans();
+        self.context.session.max_staleness = self.settings.now().max_staleness();
+        self.context.session.max_source_silence = self.settings.now().max_source_silence();
         let timeout = self.settings.now().statement_timeout().into_iter().chain(self.transaction_time_left()).min();
         self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));
     }

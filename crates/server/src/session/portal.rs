@@ -136,7 +136,7 @@ impl Session<'_> {
         formats: Formats,
         _claim: Claim,
     ) -> Portal {
-        let (mark, role) = (self.last_mark, self.context.user.current_role());
+        let (mark, role) = (self.last_mark, self.context.session.user.current_role());
         Portal {
             statement,
             formats,
@@ -160,7 +160,7 @@ impl Session<'_> {
     ) -> SqlResult<Option<Outcome>> {
         let Portal { statement, formats, mark, state, outset, parameters, role, .. } = portal;
         let mut parsed_in = self.parsed_in.take();
-        let has_other_role = *role != self.context.user.current_role();
+        let has_other_role = *role != self.context.session.user.current_role();
         let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
         let locale = &mut self.context.locale;
         locale.prepared_in = (statement.zone != locale.zone).then(|| statement.zone.clone());
@@ -229,7 +229,8 @@ impl Session<'_> {
                     Err(error) if is_new && is_change_of_result_type(&error) && plan.only_reads() => {
                         if let Some(view) = parsed_in.take() {
                             *outset = Some(Box::pin(plan.outset(&mut Frozen(view), context)).await?);
-                        } else if context.has_source() && statement.transaction_time == context.transaction_time {
+                        } else if context.has_source() && statement.transaction_time == context.session.transaction_time
+                        {
                             spelled_out =
                                 Some(Box::pin(with_star_as_parsed(plan, transaction, context)).await.ok_or(error)?);
                         } else {
@@ -304,9 +305,9 @@ impl Cursor {
         transaction: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Cursor> {
-        let doubts = context.database.doubts();
+        let doubts = context.runtime.database.doubts();
         if !plan.only_reads() {
-            let mut held = Held::new(&context.memory);
+            let mut held = Held::new(&context.runtime.memory);
             let tag = plan.execute(&parameters, outset.as_ref(), transaction, context, &mut held).await?;
             return Ok(held.into_cursor(tag, transaction.rests_on(), doubts));
         }
@@ -317,7 +318,7 @@ impl Cursor {
         let mut context = context.clone();
         // Each Execute has a deadline of its own, which the session keeps.
         context.interrupt.set_deadline(None);
-        context.has_cursors = true;
+        context.session.has_cursors = true;
         let first_rows = Arc::new(OnceLock::new());
         context.first_rows = Some(first_rows.clone());
         let watched = Some(Watched::begin(plan.clone(), &mut context, role));
@@ -357,7 +358,7 @@ impl Cursor {
 
     /// The tag, unless `limit` rows were sent. It counts only the rows of this call.
     async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink, context: &Context) -> SqlResult<Option<Tag>> {
-        check_undoubted(&*context.database, self.doubts)?;
+        check_undoubted(&*context.runtime.database, self.doubts)?;
         let (mut sent, session) = (0, self.held_in.clone().unwrap_or_else(|| SessionState::of(context)));
         while sent < limit {
             self.watched.iter().try_for_each(|watched| watched.check(&session))?;
@@ -379,12 +380,12 @@ impl Cursor {
             sent += count as u64;
         }
         check_changes_are_of_sent_rows(
-            &context.setting_changes.lock(),
+            &context.session.setting_changes.lock(),
             self.changes_per_row,
             sent as usize,
             self.rows.len(),
         )?;
-        self.count_at_least(self.bytes_if_stopped, &context.memory)?;
+        self.count_at_least(self.bytes_if_stopped, &context.runtime.memory)?;
         Ok(None)
     }
 }

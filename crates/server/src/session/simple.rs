@@ -71,10 +71,10 @@ impl Session<'_> {
             self.commit_implicit().await?;
             self.client.replies.send(EmptyQueryResponse::new());
         }
-        let (is_long, is_primary) = (text.len() > PARSED_ONCE_BYTES_MAX, !self.context.database.is_replica());
+        let (is_long, is_primary) = (text.len() > PARSED_ONCE_BYTES_MAX, !self.context.runtime.database.is_replica());
         for (index, step) in steps.enumerate() {
             self.start_statement();
-            self.context.activity.begin(text, self.context.statement_time);
+            self.context.session.activity.begin(text, self.context.statement_time);
             let outcome = match step? {
                 Step::Templated(templated) => self.run_templated(templated).await?,
                 Step::Parsed(Command::Data(statement))

@@ -114,7 +114,7 @@ impl Session<'_> {
     pub(super) fn enter(&mut self, ends_failure: bool) -> SqlResult<()> {
         match &self.block {
             None => {
-                let cannot_write = !self.context.user.may_write || self.context.database.is_replica();
+                let cannot_write = !self.context.session.user.may_write || self.context.runtime.database.is_replica();
                 let read_only = cannot_write || self.settings.now().default_read_only();
                 self.open(self.isolation(), read_only, false)
             }
@@ -133,7 +133,7 @@ impl Session<'_> {
 
     /// Under a source's default of SERIALIZABLE the block opens, so that the session can set another level. Its queries are refused.
     fn open(&mut self, isolation: &'static str, read_only: bool, explicit: bool) -> SqlResult<()> {
-        let transaction = self.context.database.begin(if isolation == SERIALIZABLE {
+        let transaction = self.context.runtime.database.begin(if isolation == SERIALIZABLE {
             Isolation::RepeatableRead
         } else {
             isolation_of(isolation)?
@@ -150,8 +150,8 @@ impl Session<'_> {
         read_only: bool,
         explicit: bool,
     ) {
-        self.context.transaction_time = self.context.statement_time;
-        self.context.read_only = read_only;
+        self.context.session.transaction_time = self.context.statement_time;
+        self.context.session.read_only = read_only;
         let (start, savepoints) = (self.mark(), Vec::new());
         self.block = Some(Block {
             explicit,
@@ -176,7 +176,7 @@ impl Session<'_> {
     pub(super) fn hold_replies(&mut self) {
         if let Some(Block { transaction: Some(transaction), .. }) = &self.block {
             self.client.replies.rest_on(transaction.rests_on());
-            self.context.after = self.context.after.max(transaction.rests_on());
+            self.context.session.after = self.context.session.after.max(transaction.rests_on());
         }
     }
 
@@ -204,7 +204,7 @@ impl Session<'_> {
             }
             Control::Release(name) => {
                 let index = self.find_savepoint("RELEASE SAVEPOINT", name)?;
-                self.context.read_only = self.block().savepoints[index].mark.read_only;
+                self.context.session.read_only = self.block().savepoints[index].mark.read_only;
                 self.block().keep_savepoints(index);
                 Ok("RELEASE")
             }
@@ -226,7 +226,7 @@ impl Session<'_> {
             (block.savepoints.last().map_or(&block.start, |last| &last.mark), block.tally.bytes());
         // The list is copied when it grows.
         let bytes = 2 * size_of::<NamedSavepoint>() + name.len() + mark.settings.bytes_beyond(Some(&last.settings));
-        if !block.tally.try_add(bytes, &self.context.memory) {
+        if !block.tally.try_add(bytes, &self.context.runtime.memory) {
             return Err(out_of_memory("for another savepoint", "Release those that are no longer needed"));
         }
         let savepoint = block.transaction.as_mut().expect("the block has not failed").savepoint();
@@ -245,26 +245,26 @@ impl Session<'_> {
             if !block.savepoints.is_empty() {
                 return too_late("SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
             }
-            block.transaction = Some(self.context.database.begin(isolation)?);
+            block.transaction = Some(self.context.runtime.database.begin(isolation)?);
             block.isolation = level;
         }
-        if self.context.read_only && modes.read_only == Some(false) {
+        if self.context.session.read_only && modes.read_only == Some(false) {
             if !block.savepoints.is_empty() {
                 return too_late("cannot set transaction read-write mode inside a read-only transaction");
             }
             if block.queried {
                 return too_late("transaction read-write mode must be set before any query");
             }
-            if self.context.database.is_replica() {
+            if self.context.runtime.database.is_replica() {
                 let message = "cannot set transaction read-write mode during recovery";
                 return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
             }
-            if !self.context.user.may_write {
-                let message = format!("user \"{}\" may only read", self.context.user.name);
+            if !self.context.session.user.may_write {
+                let message = format!("user \"{}\" may only read", self.context.session.user.name);
                 return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
             }
         }
-        self.context.read_only = modes.read_only.unwrap_or(self.context.read_only);
+        self.context.session.read_only = modes.read_only.unwrap_or(self.context.session.read_only);
         Ok(())
     }
 
@@ -274,7 +274,8 @@ impl Session<'_> {
         } else if !self.in_explicit_block() {
             self.warn(&SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
         }
-        let (isolation, read_only, commit) = (self.isolation(), self.context.read_only, commit && !self.block().failed);
+        let (isolation, read_only, commit) =
+            (self.isolation(), self.context.session.read_only, commit && !self.block().failed);
         if commit {
             self.commit().await?;
         } else {
@@ -301,8 +302,8 @@ impl Session<'_> {
         self.portals.retain(|_, portal| portal.is_held);
         for portal in self.portals.values_mut() {
             // The last statement may have changed these.
-            self.settings.now().show_to(&mut self.context.settings);
-            self.context.user.assumed_role = self.settings.now().assumed_role().cloned();
+            self.settings.now().show_to(&mut self.context.session.settings);
+            self.context.session.user.assumed_role = self.settings.now().assumed_role().cloned();
             portal.outlast_commit(&self.context);
         }
         let Some(Block { transaction: Some(transaction), start, .. }) = self.block.take() else { return Ok(()) };
@@ -311,7 +312,7 @@ impl Session<'_> {
             self.settings = start.settings;
         })?;
         self.client.replies.rest_on(lsn);
-        self.context.after = self.context.after.max(lsn);
+        self.context.session.after = self.context.session.after.max(lsn);
         self.settings.end_local();
         Ok(())
     }
@@ -352,7 +353,7 @@ impl Session<'_> {
         let block = self.block.as_mut().expect("a statement runs in a block");
         let NamedSavepoint { savepoint, mark, .. } = block.savepoints.last().expect("the caller has found a savepoint");
         self.portals.values_mut().filter(|portal| portal.mark >= mark.number).for_each(|portal| portal.spend());
-        (self.settings, self.context.read_only) = (mark.settings.clone(), mark.read_only);
+        (self.settings, self.context.session.read_only) = (mark.settings.clone(), mark.read_only);
         let transaction = block.transaction.as_mut().expect("a block with savepoints has its transaction");
         let outcome = transaction.rollback_to(*savepoint).await;
         outcome.inspect_err(|error| {
@@ -363,7 +364,7 @@ impl Session<'_> {
 
     fn mark(&mut self) -> Mark {
         self.last_mark += 1;
-        Mark { number: self.last_mark, settings: self.settings.clone(), read_only: self.context.read_only }
+        Mark { number: self.last_mark, settings: self.settings.clone(), read_only: self.context.session.read_only }
     }
 
     fn find_savepoint(&mut self, command: &str, name: &str) -> SqlResult<usize> {

@@ -45,13 +45,13 @@ impl Watched {
         let watched = Arc::new(Watched {
             plan,
             first_fetched: OnceLock::new(),
-            declared: context.settings.take().expect("a session has settings"),
+            declared: context.session.settings.take().expect("a session has settings"),
             role,
             names_read: Mutex::default(),
             has_read_all: false.into(),
-            fetcher: context.user.fetcher.insert(Arc::default()).clone(),
+            fetcher: context.session.user.fetcher.insert(Arc::default()).clone(),
         });
-        context.settings = Some(watched.clone());
+        context.session.settings = Some(watched.clone());
         watched
     }
 
@@ -127,7 +127,11 @@ pub struct SessionState {
 impl SessionState {
     /// The state that a statement in `context` sees.
     pub fn of(context: &Context) -> SessionState {
-        let settings = context.settings.clone().expect("a session has settings");
-        SessionState { settings, role: context.user.current_role(), name: context.user.current_name().to_owned() }
+        let settings = context.session.settings.clone().expect("a session has settings");
+        SessionState {
+            settings,
+            role: context.session.user.current_role(),
+            name: context.session.user.current_name().to_owned(),
+        }
     }
 }

@@ -12,7 +12,7 @@ use sqlparser::ast::Statement;
 
 use crate::memory::{Backlogs, Memory, Reservation, RowReservation};
 use crate::plan::{Helpers, Plans};
-use crate::statement::{Context, QueryEngine, QueryRows, Signature};
+use crate::statement::{Context, QueryEngine, QueryRows, Runtime, Signature};
 
 /// Stands for each service that a session has, and refuses whatever it is asked.
 struct Absent;
@@ -20,14 +20,14 @@ struct Absent;
 /// A context in the locale C.
 pub fn context(env: &Env) -> Context {
     let memory = Memory::new(0, Box::new(Absent), Backlogs::new(env, PathBuf::new(), "index"));
-    Context::new(
+    Context::new(Runtime::new(
         env.random.clone(),
         Arc::new(Absent),
         Arc::new(Absent),
         Arc::new(Helpers::new(1)),
         Arc::new(Plans::new(None, 0)),
         memory,
-    )
+    ))
 }
 
 fn refusal<T>() -> SqlResult<T> {

@@ -164,7 +164,7 @@ impl Access {
         let mut prefixes = vec![first];
         for (ty, candidates) in columns {
             let bytes = candidates.key_bytes(&prefixes, scope) * if self.covers_key { 1 } else { RANGE_KEYS };
-            if !tally.try_add(bytes, &scope.context.memory) {
+            if !tally.try_add(bytes, &scope.context.runtime.memory) {
                 return Ok(Keys::Ranges(candidates.spans(*ty, prefixes, scope)));
             }
             let mut parts = candidates.encode(*ty, scope)?;

@@ -16,8 +16,8 @@ use freshet_types::database::KeyedRow;
 use parking_lot::Mutex;
 
 use super::execution::Portion;
-use super::helpers::Helpers;
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
+use freshet_context::helpers::Helpers;
 
 /// An input may yield no row.
 pub type Outcome = SqlResult<Option<KeyedRow>>;

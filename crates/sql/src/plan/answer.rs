@@ -281,10 +281,12 @@ mod tests {
         }
     }
 
+    struct Kept(Vec<Row>);
+
     #[async_trait]
-    impl RowSink for Vec<Row> {
+    impl RowSink for Kept {
         async fn rows(&mut self, rows: &[Row], _: Lsn) -> SqlResult<()> {
-            self.extend_from_slice(rows);
+            self.0.extend_from_slice(rows);
             Ok(())
         }
 
@@ -296,7 +298,7 @@ mod tests {
         let files = Backlogs::new(&freshet_env::Env::system(), std::env::temp_dir(), "failing-answer");
         let memory = Memory::new(32 * MB, Box::new(Pool(0)), files);
         let reservation = || RowReservation::new(memory.clone(), true);
-        let (mut answer, mut sink) = (Answer::new(memory.clone(), reservation(), false), Vec::new());
+        let (mut answer, mut sink) = (Answer::new(memory.clone(), reservation(), false), Kept(Vec::new()));
         let rows = vec![vec![Value::Text("x".repeat(MB / 2))]; 2];
         let connections: Vec<_> = std::iter::from_fn(|| memory.for_connection().ok()).collect();
         let other_answers: Vec<_> = std::iter::from_fn(|| memory.for_answer(MB, 0)).collect();
@@ -309,6 +311,6 @@ mod tests {
 
         drop((connections, other_reader));
         answer.finish(&mut sink, Lsn::ZERO).await.unwrap();
-        assert!(sink.is_empty());
+        assert!(sink.0.is_empty());
     }
 }

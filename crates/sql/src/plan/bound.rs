@@ -188,7 +188,7 @@ impl Bound {
     pub async fn describe(&mut self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Signature> {
         if let Action::Analytical = self.action {
             let (view, context) = (execution.view().await?, execution.context);
-            let signature = context.query_engine.describe(statement, &self.parameters, view, context)?;
+            let signature = context.runtime.query_engine.describe(statement, &self.parameters, view, context)?;
             self.columns.clone_from(&signature.columns);
             return Ok(signature);
         }

@@ -16,6 +16,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::vec;
 
+use freshet_context::helpers::WideBatches;
 use freshet_types::database::{KeyedRow, Scan, View};
 use freshet_types::row::Field;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
@@ -26,7 +27,6 @@ use super::ahead::Ahead;
 use super::backwards::Backwards;
 use super::execution::{Execution, Portion, WITHOUT_PERMIT};
 use super::filter::Filter;
-use super::helpers::WideBatches;
 use super::lookups::Lookups;
 use super::rows::BATCH_ROWS_MAX;
 use crate::memory::{RowRoom, Tally};
@@ -112,7 +112,7 @@ impl<'a> Cursor<'a> {
             }
             keys => Feed::of_keys(execution.view().await?, table.id, keys, access.descending),
         };
-        let wide = may_be_long.then(|| filter.scope.context.helpers.wide_batches()).flatten();
+        let wide = may_be_long.then(|| filter.scope.context.runtime.helpers.wide_batches()).flatten();
         Ok(Cursor { wide, row_bytes_max, _tally: tally, ..Cursor::new(feed, locking.then_some(table.id), filter) })
     }
 
@@ -272,7 +272,10 @@ impl Feed {
     /// The next rows, and whether there may be more.
     fn steps(&mut self, portion: Portion, filter: &Filter<'_>) -> SqlResult<(Vec<KeyedRow>, bool)> {
         if let Feed::Lookups(lookups) = self {
-            return Ok((lookups.take(portion, portion.rows, &filter.scope.context.helpers)?, lookups.has_more()));
+            return Ok((
+                lookups.take(portion, portion.rows, &filter.scope.context.runtime.helpers)?,
+                lookups.has_more(),
+            ));
         }
         let (mut rows, mut bytes) = (Vec::new(), 0);
         for _ in 0..EXAMINED_ROWS_MAX {

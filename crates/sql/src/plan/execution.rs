@@ -17,7 +17,7 @@ use crate::memory::{RowReservation, RowRoom};
 use crate::namespace::Reference;
 use crate::placement::step_aside;
 use crate::scalar::Scope;
-use crate::statement::{Context, QueryRows, RowSink};
+use crate::statement::{Context, QueryRows, RowSink, SessionState};
 use crate::system::{self, PG_CATALOG};
 
 /// The most that a batch may hold. Its last row may take it past `bytes`.
@@ -96,7 +96,7 @@ impl<'a> Execution<'a> {
             context.locale.overrides = Arc::new(SourceOverrides::read(&*view)?);
         }
         if let Some(path) = path {
-            context.search_path = Arc::new(path);
+            context.session.search_path = Arc::new(path);
         }
         Ok(Some(context))
     }
@@ -169,7 +169,7 @@ impl<'a> Execution<'a> {
     pub async fn view_of(&mut self, table: TableId) -> SqlResult<Arc<dyn View>> {
         if self.view.is_none() {
             self.context.await_fresh().await?;
-            self.view = Some(self.txn.view_of(table, self.context.after).await?);
+            self.view = Some(self.txn.view_of(table, self.context.session.after).await?);
         }
         self.view().await
     }
@@ -181,7 +181,7 @@ impl<'a> Execution<'a> {
         table: &Reference<'_>,
         lock: TableLock,
     ) -> SqlResult<Option<Arc<Table>>> {
-        for name in table.candidates(&self.context.search_path) {
+        for name in table.candidates(&self.context.session.search_path) {
             if system::is_reserved(&name.schema) && system::computed(&name).is_some() {
                 return Err(changes_system_table());
             }
@@ -222,7 +222,7 @@ impl<'a> Execution<'a> {
     }
 
     fn check_may_write(&self, command: &str) -> SqlResult<()> {
-        if !self.context.read_only {
+        if !self.context.session.read_only {
             return Ok(());
         }
         let message = format!("cannot execute {command} in a read-only transaction");
@@ -259,11 +259,11 @@ impl<'a> Execution<'a> {
         step_aside().await;
         let parameters: Vec<_> = self.parameter_types.iter().copied().zip(self.parameters.iter().cloned()).collect();
         let view = self.view().await?;
-        self.context.query_engine.run(query, &parameters, view, self.context, self.reservation())
+        self.context.runtime.query_engine.run(query, &parameters, view, self.context, self.reservation())
     }
 
     pub fn new_answer(&mut self, can_rest: bool) -> Answer {
-        Answer::new(self.context.memory.clone(), self.reservation(), can_rest)
+        Answer::new(self.context.runtime.memory.clone(), self.reservation(), can_rest)
     }
 
     /// Waits until there is memory to read a row of `row_bytes`. A wait costs the permit.
@@ -299,7 +299,8 @@ impl<'a> Execution<'a> {
     }
 
     fn reservation(&mut self) -> Arc<RowReservation> {
-        let Context { memory, in_transaction, has_cursors, .. } = self.context;
+        let (memory, SessionState { in_transaction, has_cursors, .. }) =
+            (&self.context.runtime.memory, &self.context.session);
         let new = || RowReservation::new(memory.clone(), self.writes_rows || *in_transaction || *has_cursors);
         let reservation = self.reservation.get_or_insert_with(new);
         // A write may wait for a lock with a wide row in hand that it cannot read again.

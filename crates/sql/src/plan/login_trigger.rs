@@ -21,8 +21,9 @@ use crate::syntax::{Statement, parse_query};
 pub async fn run_login_trigger(function: &str, txn: &mut dyn Transaction, context: &Context) -> SqlResult<()> {
     let statement = Statement::Query(parse_query(&format!("SELECT {function}()"))?.into());
     // A run by row may be given up and begun again, and would then meet its own changes.
-    let mut context = Context { allows_nested_loops: false, ..context.clone() };
-    context.user.is_logging_in = true;
+    let mut context = context.clone();
+    context.session.allows_nested_loops = false;
+    context.session.user.is_logging_in = true;
     let name_the_trigger = |error: SqlError| match error.detail {
         Some(_) => error,
         None => error.with_detail(format!("The source runs {function}() at each login, and so does a replica.")),

@@ -28,7 +28,6 @@ mod execution;
 mod exists;
 mod explain;
 mod filter;
-mod helpers;
 mod insert;
 mod inserter;
 mod load;
@@ -55,13 +54,13 @@ mod subquery;
 mod target;
 mod templated;
 mod tree;
-pub(crate) mod walk;
 
 use std::fmt;
 use std::sync::Arc;
 
-pub use self::exists::simplified_exists;
 pub use ddl::relations::{each_named_in as each_relation_named_in, named_in as relations_named_in};
+pub use freshet_context::helpers::Helpers;
+pub(crate) use freshet_scalar::walk;
 use freshet_types::database::{Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 pub use load::Loader;
@@ -71,11 +70,10 @@ use sqlparser::ast::Statement;
 pub use self::answer::UNCLAIMED_BYTES_MAX;
 use self::bound::Bound;
 use self::execution::Execution;
+pub use self::exists::simplified_exists;
 pub use self::explain::Explain;
-pub use self::helpers::Helpers;
 pub use self::login_trigger::run_login_trigger;
 pub use self::narrowest::{Narrowest, narrowest_probe};
-pub(crate) use self::nested::NestedPlan;
 pub use self::outset::Outset;
 pub use self::shared::{Plans, SessionKey};
 use self::target::Subject;
@@ -139,8 +137,9 @@ impl Plan {
         let context = renewed.as_deref().unwrap_or(context);
         let mut execution = execution.with_context(context);
         let table = Subject::of(&statement)?.look_up(&mut execution).await?;
-        if let Some(plan) =
-            context.plans.get(wording, context.session_key()).filter(|plan| plan.first.is_current(&table, &execution))
+        if let Some(plan) = Plans::of(context)
+            .get(wording, SessionKey::of(context))
+            .filter(|plan| plan.first.is_current(&table, &execution))
         {
             return Ok((plan, execution.into_view()));
         }
@@ -154,7 +153,10 @@ impl Plan {
         if has_former_name {
             return Ok((Arc::new(plan), execution.into_view()));
         }
-        Ok((context.plans.keep(wording, plan, context.session_key(), &context.memory), execution.into_view()))
+        Ok((
+            Plans::of(context).keep(wording, plan, SessionKey::of(context), &context.runtime.memory),
+            execution.into_view(),
+        ))
     }
 
     pub fn statement(&self) -> Arc<Statement> {
@@ -220,7 +222,12 @@ impl Plan {
                 }
                 if reads_descendants {
                     // Which partitions it will read is not known yet. The reports' binder asks for all.
-                    context.query_engine.describe(&self.statement, &declared, execution.view().await?, context)?;
+                    context.runtime.query_engine.describe(
+                        &self.statement,
+                        &declared,
+                        execution.view().await?,
+                        context,
+                    )?;
                 }
                 Ok(())
             };

@@ -216,7 +216,9 @@ impl<'a> Updater<'a> {
         let (lead, mut rows) = (rows.inputs(), Ahead::new(rows));
         while rows.has_more() {
             let batch = Portion { rows: BATCH_ROWS_MAX, bytes: BATCH_BYTES_MAX };
-            rows.take(batch, lead, &execution.context.helpers)?.into_iter().for_each(|row| self.batch.push(row));
+            rows.take(batch, lead, &execution.context.runtime.helpers)?
+                .into_iter()
+                .for_each(|row| self.batch.push(row));
             self.flush(output, execution).await?;
         }
         Ok(())

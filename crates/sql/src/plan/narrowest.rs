@@ -7,6 +7,7 @@ use freshet_types::index::{EntryRange, Index, Probe};
 use freshet_types::{SqlResult, Table, TableId};
 
 use super::search::{Contents, Search};
+use crate::plan::Plans;
 use crate::scalar::{Expr, Scope};
 use crate::statement::Context;
 
@@ -30,7 +31,8 @@ pub fn narrowest_probe(
     view: &dyn View,
     context: &Context,
 ) -> Option<Narrowest> {
-    let indexes = context.plans.indexes.as_ref().filter(|_| context.allows_index_scans && !conditions.is_empty())?;
+    let indexes =
+        Plans::of(context).indexes.as_ref().filter(|_| context.session.allows_index_scans && !conditions.is_empty())?;
     let conditions = Vec::from_iter(conditions.iter().take(CONDITIONS_MAX));
     let (scope, contents) =
         (Scope { row: &[], parameters: &[], sets: &[], context }, Estimates { view, table: table.id });

@@ -3,6 +3,7 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
+use freshet_context::BodyPlan;
 use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, Type, TypeFacts, Value};
 use freshet_value::compare::ValueSet;
@@ -66,7 +67,7 @@ impl NestedPlan {
             named_types: context.frame.types.clone(),
             collation: context.frame.collation.clone(),
             locale: context.locale.clone(),
-            search_path: context.search_path.named().map(str::to_owned).collect(),
+            search_path: context.session.search_path.named().map(str::to_owned).collect(),
         };
         let declared = Vec::from_iter(parameters.iter().map(|it| Some(it.ty)));
         let is_planned = expression.is_some_and(|expr| plan.as_expression(query, expr, &declared, context).is_ok());
@@ -86,7 +87,7 @@ impl NestedPlan {
     ) -> SqlResult<()> {
         let mut binder = Binder::new(declared, &[], &context.locale);
         binder.caller = context.frame.view().map(|view| Caller { context, view, is_printed: false });
-        binder.search_path = Some(&context.search_path);
+        binder.search_path = Some(&context.session.search_path);
         if context.frame.is_for_index() {
             binder.denial = Denial::Never;
         }
@@ -126,9 +127,10 @@ impl NestedPlan {
         (self.way, self.sets, self.reads, self.columns) = (Way::Short(plan), sets, reads, Ok(columns.into()).into());
         Ok(())
     }
+}
 
-    /// Whether this call may use the plan, with parameters of these types.
-    pub fn is_current(&self, parameters: &[Descriptor], context: &Context) -> bool {
+impl BodyPlan for NestedPlan {
+    fn is_current(&self, parameters: &[Descriptor], context: &Context) -> bool {
         let holds = |read: &TableRead| context.frame.view().is_some_and(|view| read.holds(context, view));
         let is_of_statement =
             |calls: &Weak<Calls>| context.frame.calls.as_ref().map(Arc::as_ptr) == Some(calls.as_ptr());
@@ -137,41 +139,36 @@ impl NestedPlan {
             && self.named_types == context.frame.types
             && self.collation == context.frame.collation
             && self.locale == context.locale
-            && context.search_path.named().eq(&self.search_path)
+            && context.session.search_path.named().eq(&self.search_path)
             && !matches!(&self.way, Way::Report(calls) if !is_of_statement(calls))
             && self.reads.iter().all(holds)
     }
 
-    /// False if the plan held only for a statement that has ended.
-    pub fn may_be_current(&self) -> bool {
+    fn may_be_current(&self) -> bool {
         !matches!(&self.way, Way::Report(calls) if calls.strong_count() == 0)
     }
 
-    /// Whether the statement is one expression, whose errors are sure to be its own.
-    pub fn is_expression(&self) -> bool {
+    fn is_expression(&self) -> bool {
         matches!(self.way, Way::Expression(_))
     }
 
-    /// Whether the plan reads through a view or a policy.
-    pub fn may_hide_rows(&self) -> bool {
+    fn may_hide_rows(&self) -> bool {
         self.reads.iter().any(|read| read.policy.is_some() || matches!(read.meaning, Meaning::View { .. }))
     }
 
-    /// The columns of `statement`, which this is the plan of. A report's have only their types until it is run.
-    pub fn columns(&self, statement: &ast::Statement, context: &Context) -> SqlResult<Arc<[Member]>> {
+    fn columns(&self, statement: &ast::Statement, context: &Context) -> SqlResult<Arc<[Member]>> {
         let describe = || {
             let calls =
                 context.frame.calls.as_ref().ok_or_else(|| SqlError::unsupported("this type in a function here"))?;
             let declared = Vec::from_iter(self.parameters.iter().copied().map(Some));
-            let signature = context.query_engine.describe(statement, &declared, calls.view.clone(), context)?;
+            let signature = context.runtime.query_engine.describe(statement, &declared, calls.view.clone(), context)?;
             let member = |OutputColumn { name, ty }| Member { name, of: Descriptor::plain(ty) };
             Ok(signature.columns.into_iter().flatten().map(member).collect())
         };
         self.columns.get_or_init(describe).clone()
     }
 
-    /// All the rows, or `None` if the statement must be run as a report.
-    pub fn run(&self, parameters: &[Value], context: &Context) -> SqlResult<Option<Vec<Vec<Value>>>> {
+    fn run(&self, parameters: &[Value], context: &Context) -> SqlResult<Option<Vec<Vec<Value>>>> {
         let sets = sets(&self.sets, parameters, context)?;
         let scope = Scope { row: &[], parameters, sets: &sets, context };
         match (&self.way, &context.frame.calls) {

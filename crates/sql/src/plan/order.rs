@@ -124,7 +124,7 @@ pub async fn chosen_keys(
         let cursor = Cursor::open(table, access, filter, false, execution).await?;
         let keys = sorted_keys(cursor, order, filter, &mut tally, execution).await;
         execution.return_permit()?;
-        if !tally.begins_again(&execution.context.memory).await {
+        if !tally.begins_again(&execution.context.runtime.memory).await {
             let keys = keys?;
             tally.shrink_to(keys.iter().map(|key| size_of::<KeyedRow>() + key.len()).sum());
             return Ok((keys, tally));
@@ -151,9 +151,9 @@ async fn sorted_keys(
             }
             all.push((values, row.key));
         }
-        if !tally.try_add(bytes, &execution.context.memory) {
+        if !tally.try_add(bytes, &execution.context.runtime.memory) {
             execution.return_permit()?;
-            tally.add(bytes, &execution.context.memory).await?;
+            tally.add(bytes, &execution.context.runtime.memory).await?;
         }
     }
     all.sort_by(|(left, _), (right, _)| {

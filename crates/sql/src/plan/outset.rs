@@ -12,7 +12,7 @@ use super::stepping::Stepping;
 use super::target::Subject;
 use crate::namespace::SearchPath;
 use crate::rights::AssumedRole;
-use crate::statement::{Context, User};
+use crate::statement::{Context, SessionState, User};
 
 pub struct Outset {
     pub view: Arc<dyn View>,
@@ -31,8 +31,8 @@ impl Outset {
         };
         Ok(Outset {
             view: execution.view().await?,
-            search_path: execution.context.search_path.clone(),
-            role: execution.context.user.assumed_role.clone(),
+            search_path: execution.context.session.search_path.clone(),
+            role: execution.context.session.user.assumed_role.clone(),
             locks,
             stepping: None,
         })
@@ -49,10 +49,11 @@ impl Outset {
 
     /// The context to go on with, if the session's has another search path or role by now.
     pub(super) fn context(&self, now: &Context) -> Option<Box<Context>> {
-        let is_other = !Arc::ptr_eq(&self.search_path, &now.search_path)
-            || self.role.as_ref().map(Arc::as_ptr) != now.user.assumed_role.as_ref().map(Arc::as_ptr);
-        let user = || User { assumed_role: self.role.clone(), ..now.user.clone() };
-        is_other.then(|| Box::new(Context { search_path: self.search_path.clone(), user: user(), ..now.clone() }))
+        let is_other = !Arc::ptr_eq(&self.search_path, &now.session.search_path)
+            || self.role.as_ref().map(Arc::as_ptr) != now.session.user.assumed_role.as_ref().map(Arc::as_ptr);
+        let user = || User { assumed_role: self.role.clone(), ..now.session.user.clone() };
+        let session = || SessionState { search_path: self.search_path.clone(), user: user(), ..now.session.clone() };
+        is_other.then(|| Box::new(Context { session: session(), ..now.clone() }))
     }
 
     /// The view has no rows of a table that has been emptied or copied since.

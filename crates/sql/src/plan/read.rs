@@ -83,7 +83,7 @@ impl Read {
 
     /// `None` if the statement must be run as a report instead. Nothing has then been sent.
     pub async fn execute(&self, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Option<Tag>> {
-        if matches!(self.plan, RowPlan::Short { .. }) && !execution.context.allows_nested_loops {
+        if matches!(self.plan, RowPlan::Short { .. }) && !execution.context.session.allows_nested_loops {
             return Ok(None);
         }
         match &self.explanation {

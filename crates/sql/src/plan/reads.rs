@@ -88,7 +88,7 @@ impl TableRead {
             (Meaning::Parent(then), Found::Stored(now)) => now.has_outline(then) && are_granted(&now),
             (Meaning::View { name, query, entry, is_barrier }, Found::View(name_now, query_now)) => {
                 (name, &**query) == (&name_now, &query_now)
-                    && (*is_barrier || context.user.tables.is_none())
+                    && (*is_barrier || context.session.user.tables.is_none())
                     && entry.as_ref().is_none_or(|then| view.table(&then.name).is_ok_and(|now| now == *entry))
                     && (1..).zip(&self.is_used).all(is_granted)
             }

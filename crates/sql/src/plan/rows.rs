@@ -1,5 +1,6 @@
 //! Encoded rows: looking into them, building them, and the constraints that they must meet.
 
+pub use freshet_context::helpers::BATCH_ROWS_MAX;
 use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::database::KeyedRow;
 use freshet_types::row::Field;
@@ -11,8 +12,7 @@ use freshet_value::locale::Locale;
 use crate::memory::footprint;
 use crate::scalar::{Expr, Scope};
 
-/// A batch closes at whichever comes first.
-pub const BATCH_ROWS_MAX: usize = 256;
+/// A batch closes at this size, or at [`BATCH_ROWS_MAX`].
 pub const BATCH_BYTES_MAX: usize = 1 << 20;
 /// A statement that has no permit needs room for a longer row of its own making.
 pub const UNCLAIMED_ROW_BYTES_MAX: usize = 32 << 10;

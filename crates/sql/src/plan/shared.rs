@@ -7,22 +7,27 @@
 //! it. So the key only has to keep apart the sessions that would replace each other's plans for ever, such as those
 //! of two tenants with a schema or a role each. The plans that are used least make room for new ones.
 
+use std::any::Any;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use freshet_types::Type;
+use freshet_context::routines::{ColumnTypes, Descriptor, SharedPrograms};
+use freshet_context::{BodyPlan, Planner};
+use freshet_types::{SqlResult, Type};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rustc_hash::FxBuildHasher;
+use sqlparser::ast;
 
 use super::Plan;
+use super::nested::NestedPlan;
 use super::reads::Meaning;
 use super::short::MEMBERS_KEPT_MAX;
 use crate::indexes::Indexes;
 use crate::memory::{Claim, Memory};
-use crate::namespace::SearchPath;
-use crate::routines::{ColumnTypes, SharedPrograms};
+use crate::statement::Context;
 use crate::syntax::{Wording, tokens_at_once, without_outer_comments};
+use crate::system::{self, SystemTables};
 
 /// See [`weight`].
 const WEIGHT_MAX: u64 = 4 << 10;
@@ -41,8 +46,8 @@ pub struct Plans {
     kept: Cache<u64, Arc<Kept>, ByWeight>,
     /// `None` on a node that keeps no indexes.
     pub(crate) indexes: Option<Arc<Indexes>>,
-    pub(crate) programs: SharedPrograms,
-    pub(crate) column_types: ColumnTypes,
+    programs: SharedPrograms,
+    column_types: ColumnTypes,
 }
 
 /// A hash of the settings by which sessions' plans are kept apart.
@@ -50,8 +55,14 @@ pub struct Plans {
 pub struct SessionKey(u64);
 
 impl SessionKey {
-    pub fn new(search_path: &SearchPath, time_zone: &str, role: Option<u32>) -> SessionKey {
-        SessionKey(FxBuildHasher.hash_one((search_path, time_zone, role)))
+    /// Where among the shared plans this session's are kept.
+    pub fn of(context: &Context) -> SessionKey {
+        let session = &context.session;
+        SessionKey(FxBuildHasher.hash_one((
+            &session.search_path,
+            context.locale.zone.name(),
+            session.user.current_role(),
+        )))
     }
 }
 
@@ -83,6 +94,11 @@ impl Plans {
         }
     }
 
+    /// Those of the node that a statement runs on.
+    pub fn of(context: &Context) -> &Plans {
+        (&*context.runtime.planner as &dyn Any).downcast_ref().expect("a node's planner is its plans")
+    }
+
     /// A plan of this statement, which may be out of date, or beyond the session's rights.
     pub fn get(&self, wording: &Wording, session: SessionKey) -> Option<Arc<Plan>> {
         let kept = self.kept.get(&FxBuildHasher.hash_one((gist(wording), session)))?;
@@ -103,6 +119,30 @@ impl Plans {
             self.kept.insert(FxBuildHasher.hash_one((gist(wording), session)), Arc::new(kept));
         }
         plan
+    }
+}
+
+impl Planner for Plans {
+    fn plan(
+        &self,
+        query: &ast::Query,
+        expression: Option<&ast::Expr>,
+        parameters: &[Descriptor],
+        context: &Context,
+    ) -> SqlResult<Arc<dyn BodyPlan>> {
+        Ok(Arc::new(NestedPlan::new(query, expression, parameters, context)?))
+    }
+
+    fn programs(&self) -> &SharedPrograms {
+        &self.programs
+    }
+
+    fn column_types(&self) -> &ColumnTypes {
+        &self.column_types
+    }
+
+    fn system_tables(&self) -> &'static SystemTables {
+        &system::TABLES
     }
 }
 

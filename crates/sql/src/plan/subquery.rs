@@ -34,7 +34,7 @@ pub async fn describe(
     used.iter().for_each(|&index| declared[index] = parameters[index]);
 
     let (view, context) = (execution.view().await?, &Context { outer_columns, ..execution.context.clone() });
-    let signature = context.query_engine.describe(&statement, &declared, view, context).map_err(|error| {
+    let signature = context.runtime.query_engine.describe(&statement, &declared, view, context).map_err(|error| {
         let unresolved = error.state == SqlState::UNDEFINED_COLUMN || error.message.contains("FROM-clause entry");
         if unresolved && may_be_correlated {
             SqlError::unsupported("a subquery that refers to the row being written").with_detail(error.message)
@@ -89,14 +89,14 @@ async fn gather_all(sources: &[SetSource], execution: &mut Execution<'_>) -> Sql
     let mut tally = Tally::default();
     loop {
         let sets = gather(sources, &mut tally, execution).await;
-        if !tally.begins_again(&execution.context.memory).await {
+        if !tally.begins_again(&execution.context.runtime.memory).await {
             return sets.map(|sets| Sets { sets, _tally: tally });
         }
     }
 }
 
 async fn gather(sources: &[SetSource], tally: &mut Tally, execution: &mut Execution<'_>) -> SqlResult<Vec<ValueSet>> {
-    let (mut sets, memory) = (Vec::with_capacity(sources.len()), &execution.context.memory);
+    let (mut sets, memory) = (Vec::with_capacity(sources.len()), &execution.context.runtime.memory);
     for source in sources {
         let (scope, mut values) = (execution.scope(&sets), Vec::new());
         match source {
@@ -136,7 +136,7 @@ async fn answer(
                 SubqueryUse::Scalar => return Err(too_many_rows()),
                 SubqueryUse::Members(member) => member.value(&Scope { row: &[Field::from(&row[0])], ..scope })?,
             };
-            count(footprint(&value), tally, &execution.context.memory).await?;
+            count(footprint(&value), tally, &execution.context.runtime.memory).await?;
             values.push(value);
         }
     }

@@ -101,7 +101,7 @@ pub async fn check_copy_of_table(
 ) -> SqlResult<bool> {
     let view = Execution::new(transaction, context).view().await?;
     let reference = Reference::within(name, context.database_name())?;
-    for candidate in reference.candidates(&context.search_path) {
+    for candidate in reference.candidates(&context.session.search_path) {
         match view.table(&candidate.spelled())? {
             Some(table) if table.children.is_empty() => {
                 return refuse_copy_of_generated(&table, name, columns).map(|()| false);

@@ -11,6 +11,7 @@ use super::bound::Bound;
 use super::execution::Execution;
 use super::target::Subject;
 use super::{Plan, Tag};
+use crate::plan::{Plans, SessionKey};
 use crate::statement::{Context, RowSink};
 use crate::syntax::{self, Command, Template, Wording};
 use crate::table_wait::TableWait;
@@ -46,7 +47,7 @@ impl<'t> Templated<'t> {
     pub fn recognize(text: &'t str, context: &Context) -> Option<Templated<'t>> {
         let bytes_max = if Template::is_query(text) { QUERY_TEMPLATE_BYTES_MAX } else { TEMPLATE_BYTES_MAX };
         let template = (text.len() <= bytes_max).then(|| Template::of(text))??;
-        let known = match context.plans.get(&template.wording, context.session_key()) {
+        let known = match Plans::of(context).get(&template.wording, SessionKey::of(context)) {
             Some(plan) => Known::Plan(plan),
             None => Known::Tree(tree(&template.wording.text).ok()?),
         };
@@ -134,11 +135,11 @@ fn plan_template(
     let bound =
         Bound::shareable(&statement, table, &wording.declared, &context.with_labels(&labels), execution.taken_view())?;
     let signature = bound.signature().ok()?;
-    Some(context.plans.keep(
+    Some(Plans::of(context).keep(
         wording,
         Plan::new(statement, signature, bound, labels).ok()?,
-        context.session_key(),
-        &context.memory,
+        SessionKey::of(context),
+        &context.runtime.memory,
     ))
 }
 

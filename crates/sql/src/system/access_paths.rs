@@ -8,6 +8,7 @@ use freshet_value::locale::Locale;
 
 use super::{Kind, Relation, SystemTable};
 use crate::indexes::IndexState;
+use crate::plan::Plans;
 use crate::statement::Context;
 
 pub const TABLES: &[SystemTable] = &[
@@ -57,7 +58,7 @@ struct Partition<'a> {
 }
 
 fn indexed_tables(context: &Context) -> SqlResult<Vec<IndexedTable<'_>>> {
-    let Some(indexes) = &context.plans.indexes else { return Ok(Vec::new()) };
+    let Some(indexes) = &Plans::of(context).indexes else { return Ok(Vec::new()) };
     let (view, tables) = (context.catalog()?.view(), context.relations()?.of_kind(Kind::Table));
     Ok(tables.map(|table| (table, indexes.states(&table.definition, view, &context.locale))).collect())
 }

@@ -57,7 +57,7 @@ fn table_states(context: &Context) -> SqlResult<Vec<(&Relation, TableState)>> {
 }
 
 fn ask(context: &Context) -> SqlResult<Vec<ReceivedReport>> {
-    Ok((context.cluster)())
+    Ok((context.runtime.cluster)())
 }
 
 /// The oldest few on each node that is still heard.

@@ -6,7 +6,7 @@ use freshet_types::Value::Null;
 use freshet_value::format::{catalog_name, type_name};
 use freshet_value::typing::unbounded;
 
-use super::relations::type_schema;
+use super::type_schema;
 use super::{DATABASE, Kind, OWNER, PG_CATALOG, SystemTable};
 
 pub static TABLES: &[SystemTable] = &[

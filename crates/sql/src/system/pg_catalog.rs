@@ -9,7 +9,7 @@ use freshet_value::format::{array_oid, catalog_name, type_modifier, type_oid, ty
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{Category, category, element_type, is_collatable};
 
-use super::relations::type_schema;
+use super::type_schema;
 use super::{ARRAY_INPUT, ARRAY_RECEIVE, DATABASE, Kind, OWNER, Relation, SystemTable};
 use crate::statement::Context;
 

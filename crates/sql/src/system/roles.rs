@@ -1,10 +1,10 @@
 //! Who may log in, as psql's `\du` reads it. A user who may write is a superuser.
 
-use freshet_net::credentials::{Access, Logins, Users};
+use freshet_net::credentials::Access;
+use freshet_types::SqlResult;
 use freshet_types::Value::Null;
-use freshet_types::{SqlError, SqlResult, SqlState};
 
-use super::{OWNER, SystemTable};
+use super::{OWNER, SystemTable, read_users};
 use crate::statement::Context;
 
 /// Users other than the owner are numbered from here, in the order of their names.
@@ -28,13 +28,6 @@ pub const TABLES: &[SystemTable] = &[
 
 /// Without credentials any name will do, and only the owner's is shown.
 fn users(context: &Context) -> SqlResult<Vec<(String, Access)>> {
-    let Some(logins) = &context.logins else { return Ok(vec![(OWNER.1.to_owned(), Access::ReadWrite)]) };
+    let Some(logins) = &context.runtime.logins else { return Ok(vec![(OWNER.1.to_owned(), Access::ReadWrite)]) };
     Ok(read_users(logins)?.list().map(|(name, access)| (name.to_owned(), access)).collect())
-}
-
-pub fn read_users(logins: &Logins) -> SqlResult<Users> {
-    logins.users().map_err(|error| {
-        tracing::warn!("no one can log in: {error:#}");
-        SqlError::new(SqlState::IO_ERROR, "the node cannot read its users").with_hint("Its log says why.")
-    })
 }

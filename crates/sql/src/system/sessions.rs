@@ -48,7 +48,7 @@ pub const TABLES: &[SystemTable] = &[
 ];
 
 fn cursors(context: &Context) -> SqlResult<Vec<Arc<OpenCursor>>> {
-    Ok(context.activity.cursors.lock().iter().filter_map(Weak::upgrade).collect())
+    Ok(context.session.activity.cursors.lock().iter().filter_map(Weak::upgrade).collect())
 }
 
 /// SHOW gives a time or a size in the largest unit that fits, and `pg_settings` in the smallest.
@@ -75,11 +75,12 @@ struct Seen<'a> {
 
 fn sessions(context: &Context) -> SqlResult<Vec<Seen<'_>>> {
     let seen = |session: Arc<Activity>| {
-        let (doing, is_shown) = (session.doing.lock().clone(), context.user.may_oversee(&session, Oversight::See));
+        let (doing, is_shown) =
+            (session.doing.lock().clone(), context.session.user.may_oversee(&session, Oversight::See));
         let (application, peer) = (doing.application.clone(), session.peer.parse().ok().filter(|_| is_shown));
         Seen { session, database: context.database_name(), application, doing: is_shown.then_some(doing), peer }
     };
-    Ok((context.activities)().into_iter().map(seen).collect())
+    Ok((context.runtime.activities)().into_iter().map(seen).collect())
 }
 
 fn is_idle(doing: &Option<Doing>) -> bool {

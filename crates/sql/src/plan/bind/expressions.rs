@@ -97,7 +97,7 @@ impl<'a> QueryBinder<'a> {
         scalar.bound_calls = self.within.as_ref().map(|view| view.calls.clone()).unwrap_or_default();
         // A function's plans are kept for one search path each.
         scalar.search_path =
-            (self.context.frame.depth > 0 && self.within.is_none()).then_some(&*self.context.search_path);
+            (self.context.frame.depth > 0 && self.within.is_none()).then_some(&*self.context.session.search_path);
         scalar
     }
 

@@ -1,4 +1,4 @@
-//! A table that is read under [policies](crate::policies) stands for a subquery, which is a security barrier.
+//! A table that is read under [policies](freshet_context::policies) stands for a subquery, which is a security barrier.
 
 use std::mem::{replace, take};
 use std::sync::Arc;

@@ -171,7 +171,7 @@ impl QueryBinder<'_> {
         }
         self.check_no_later_columns(&name.spelled(), items.len())?;
         // To a login that is held to a list of tables, any view may be all that hides a row.
-        let is_barrier = query.is_security_barrier || self.context.user.tables.is_some();
+        let is_barrier = query.is_security_barrier || self.context.session.user.tables.is_some();
         let source =
             Source::Queries { arms: vec![arm], admits: if is_barrier { Admits::Leakproof } else { Admits::Any } };
         self.add(source, items, relation(Some(&name.schema), &name.table), alias)?;

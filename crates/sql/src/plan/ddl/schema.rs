@@ -77,7 +77,8 @@ pub async fn drop(
 /// The name that a new table gets: in the schema given, or in the first on the search path that exists.
 pub async fn place(table: &Reference<'_>, execution: &mut Execution<'_>) -> SqlResult<String> {
     let context = execution.context;
-    let schemas: Vec<_> = table.schema.as_deref().map_or_else(|| context.search_path.named().collect(), |it| vec![it]);
+    let schemas: Vec<_> =
+        table.schema.as_deref().map_or_else(|| context.session.search_path.named().collect(), |it| vec![it]);
     for schema in schemas {
         refuse(&[(system::is_reserved(schema), "creating a table in a system schema")])?;
         if schema == PUBLIC || execution.lock_table("CREATE TABLE", &entry(schema), TableLock::Shared).await?.is_some()

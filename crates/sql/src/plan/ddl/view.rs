@@ -46,7 +46,7 @@ pub async fn create(create: &ast::CreateView, execution: &mut Execution<'_>) -> 
     let view = execution.txn.writer()?.newest_view().await?;
     let signature = pin(&mut query, &context.with_catalog(view.clone()), |query, literals| {
         let context = Context { labels: None, stored_literals: Some(literals.clone()), ..context.clone() };
-        context.query_engine.describe(&Statement::Query(query.clone()), &[], view, &context)
+        context.runtime.query_engine.describe(&Statement::Query(query.clone()), &[], view, &context)
     })?;
     refuse(&[(!signature.parameters.is_empty(), "a parameter in a view")])?;
     let mut columns: Vec<_> = signature.columns.into_iter().flatten().map(|it| Column::new(it.name, it.ty)).collect();
@@ -72,7 +72,7 @@ pub async fn create(create: &ast::CreateView, execution: &mut Execution<'_>) -> 
         }
         Some(former) => check_replacement(&former, &columns).map(|()| former.id)?,
     };
-    let search_path = context.search_path.named().map(str::to_owned).collect();
+    let search_path = context.session.search_path.named().map(str::to_owned).collect();
     let view = Some(ViewQuery { sql: stored_text(*query, parse_query)?, search_path, reads, ..ViewQuery::default() });
     execution.txn.writer()?.define_table(&name, Some(Table { columns, view, ..Table::new(id, name.clone()) })).await
 }
@@ -81,7 +81,7 @@ async fn lock_what_it_reads(query: &ast::Query, execution: &mut Execution<'_>) -
     let mut reads = Vec::new();
     for name in &relations::named_in(query) {
         let reference = Reference::of(name)?;
-        if reference.candidates(&execution.context.search_path).all(|name| system::computed(&name).is_none())
+        if reference.candidates(&execution.context.session.search_path).all(|name| system::computed(&name).is_none())
             && let Some(table) = execution.lock_first("CREATE VIEW", &reference, TableLock::Shared).await?
         {
             reads.push((table.name.clone(), table.columns.len()));

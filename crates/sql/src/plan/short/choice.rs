@@ -99,7 +99,7 @@ impl<'a> Chooser<'a, '_> {
 
     /// `None` if this execution cannot use the path.
     pub fn open(&self, path: &'a Path) -> SqlResult<Option<Opened<'a>>> {
-        if !self.scope.context.allows_index_scans && path.uses_index() {
+        if !self.scope.context.session.allows_index_scans && path.uses_index() {
             return Ok(None);
         }
         for condition in &path.unless {

@@ -14,6 +14,7 @@ use freshet_value::compare::Comparison;
 use super::path::{Leg, Path, Sequence};
 pub use super::path::{Planning, Target};
 use crate::indexes::rows_within;
+use crate::plan::Plans;
 use crate::plan::access::Access;
 use crate::plan::order::{SortKey, key_direction};
 use crate::plan::tree::Condition;
@@ -50,7 +51,7 @@ impl Way {
     /// The best way to the target's rows, in no particular order.
     pub fn choose(target: &Target<'_>) -> Way {
         let Target { table, first, conditions, planning: Planning { context, .. }, .. } = *target;
-        let indexes = context.plans.indexes.as_ref().filter(|_| conditions.len() <= CONDITIONS_MAX);
+        let indexes = Plans::of(context).indexes.as_ref().filter(|_| conditions.len() <= CONDITIONS_MAX);
         let indexes = indexes.map(|indexes| indexes.of(table, &context.locale, target.planning.view));
         let mut paths = Path::each_simple(target, indexes.as_deref());
         if indexes.is_some() && paths[0].rows > 1.0 {
@@ -67,7 +68,7 @@ impl Way {
         }
         outer_slots.sort_unstable();
         outer_slots.dedup();
-        let is_small = context.plans.indexes.is_some()
+        let is_small = Plans::of(context).indexes.is_some()
             && paths.iter().all(|path| path.used.is_empty())
             && rows_within(target.planning.view, table, &KeyRange::default()) <= SMALL_TABLE_ROWS;
         if is_small {

@@ -1,0 +1,100 @@
+//! Values of [composite types](freshet_value::composite): building one, and taking a field of one.
+
+use freshet_types::database::View;
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, TableName, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::composite::fields_of;
+use freshet_value::format::{source_name, type_name};
+use sqlparser::ast::{self, Ident};
+
+use super::{Binder, Typed};
+use crate::Expr;
+use crate::routines::{Descriptor, Member, composite_type, members_of};
+
+impl Binder<'_> {
+    /// Calls a polymorphic function whose result has a type that its table cannot say.
+    pub(super) fn call_as(&mut self, name: &str, arguments: Vec<Typed>, returns: Type) -> SqlResult<Typed> {
+        let Expr::Polymorphic(mut call, arguments) = self.call(name, arguments)?.expr else {
+            unreachable!("{name} is polymorphic");
+        };
+        call.returns = returns;
+        Ok(Typed::new(Expr::Polymorphic(call, arguments), returns))
+    }
+
+    /// One column of a row of a [`TableFunction`](super::TableFunction).
+    pub fn field_of_row(&mut self, row: Typed, at: usize, of: &Descriptor) -> SqlResult<Typed> {
+        self.field("field of encoded row", row, at, of)
+    }
+
+    /// Takes a field out of `row` with `function`. The result has the field's collation and domain.
+    fn field(&mut self, function: &str, row: Typed, at: usize, of: &Descriptor) -> SqlResult<Typed> {
+        let value = self.call_as(function, vec![row, number(at)], of.ty)?;
+        self.operand_collations = of.collation();
+        Ok(Typed { collation: of.collation(), declared: of.facts.declared, ..value })
+    }
+
+    /// A value of the composite type `ty`, whose fields have the types of `fields`.
+    pub(super) fn composite(&mut self, fields: Vec<Typed>, ty: Type) -> SqlResult<Typed> {
+        let fields = fields.into_iter().map(|field| Typed { collation: Default::default(), ..field });
+        self.call_as("row of", fields.collect(), ty)
+    }
+
+    /// `ROW(…)::ty`.
+    pub(super) fn cast_of_row(&mut self, fields: &[&ast::Expr], ty: Type) -> SqlResult<Typed> {
+        let cannot = || SqlError::new(SqlState::CANNOT_COERCE, format!("cannot cast type record to {}", type_name(ty)));
+        let mut wanted = members_of(ty).filter(|wanted| wanted.len() == fields.len()).ok_or_else(cannot)?;
+        let mut values = Vec::new();
+        for (field, Member { of, .. }) in fields.iter().zip(&mut wanted) {
+            let value = self.bind(field)?;
+            // Such a field is held to its domain once the row is assigned or returned.
+            if of.facts.declared != value.declared {
+                of.facts.declared = Declared::Base;
+            }
+            values.push(Typed::new(self.coerce(value, of.ty, Coercion::Explicit)?, of.ty));
+        }
+        self.composite(values, source_name(ty).map_or(ty, |name| composite_type(name.clone(), &wanted)))
+    }
+
+    /// `(row).name`.
+    pub(super) fn field_named(&mut self, row: Typed, name: &str) -> SqlResult<Typed> {
+        let fields = row.ty.and_then(members_of).ok_or_else(|| SqlError::unsupported("a field of this value"))?;
+        let at = fields.iter().position(|field| field.name == name).ok_or_else(|| {
+            SqlError::new(
+                SqlState::UNDEFINED_COLUMN,
+                format!("column \"{name}\" not found in data type {}", row.type_name()),
+            )
+        })?;
+        self.field("field of row", row, at, &fields[at].of)
+    }
+
+    /// The whole row of what goes by the name `alias`, if that has the columns of the table whose row type is `ty`.
+    pub(super) fn whole_row(&mut self, alias: &Ident, ty: Type, view: &dyn View) -> Option<Typed> {
+        let name = source_name(ty).filter(|_| fields_of(ty).is_some())?;
+        let table = view.table(&TableName::new(&*name.schema, &*name.name).spelled()).ok()??;
+        // A policy could rest on what the source's own text makes of a row that lacks an excluded column.
+        let is_sources_text = self.caller.is_some_and(|it| it.is_printed || it.context.frame.depth > 0);
+        if is_sources_text && !table.excluded_columns.is_empty() {
+            return None;
+        }
+        let mut fields = Vec::new();
+        for column in &table.columns {
+            let path = [
+                Ident { span: sqlparser::tokenizer::Span::empty(), ..alias.clone() },
+                Ident::with_quote('"', &column.name),
+            ];
+            fields.push(
+                self.resolver.as_mut()?(&ast::Expr::CompoundIdentifier(path.into()), self.depth, &mut self.parameters)
+                    .ok()?
+                    .filter(|it| it.ty == Some(column.ty))?,
+            );
+        }
+        // The row that an outer join has not found is NULL as a whole.
+        let witness = table.primary_key.first().copied().or_else(|| table.columns.iter().position(|it| it.not_null))?;
+        let branches = vec![(Expr::IsNull(fields[witness].expr.clone().into()), Expr::Constant(Value::Null))];
+        Some(Typed::new(Expr::Case { branches, otherwise: self.composite(fields, ty).ok()?.expr.into() }, ty))
+    }
+}
+
+fn number(at: usize) -> Typed {
+    Typed::constant(Value::Int(at as i64), Type::Int4)
+}

@@ -1,0 +1,262 @@
+//! One query or expression of a function's body, with the plans that it has had.
+
+use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
+
+use freshet_context::BodyPlan;
+use freshet_context::Context;
+use freshet_context::hidden::{is_restricted, without_values};
+use freshet_context::memory::{Tally, footprint};
+use freshet_syntax::parse_query;
+use freshet_syntax::setting::bears_on_answers;
+use freshet_types::{Declared, ErrorCause, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::typing::is_collatable;
+use parking_lot::RwLock;
+use sqlparser::ast;
+
+use super::descriptor::{Descriptor, Member};
+use super::folding::folded_parts;
+use super::origin::Origin;
+use super::sql_body::expression_of;
+
+/// A fragment keeps plans for so many types of its variables, or users.
+const PLANS_MAX: usize = 4;
+/// Each of the reports that run within each other has a thread.
+const NESTED_REPORTS_MAX: u32 = 32;
+/// A plan by row may fail on a row that PostgreSQL would not have looked at, so a report gets the
+/// last word. Below this depth it does not, or one error would double the work at every level.
+pub const RETRY_DEPTH_MAX: u32 = 3;
+
+/// A query whose parameters are a function's variables.
+pub struct Fragment {
+    statement: ast::Statement,
+    origin: Origin,
+    /// Whether the query's LIMIT is from [`Fragment::stop_after`].
+    is_stopped: bool,
+    /// Whether it is from [`Fragment::first_row`].
+    is_first_row: bool,
+    plans: RwLock<Vec<Arc<dyn BodyPlan>>>,
+    folded_parts: OnceLock<Vec<Fragment>>,
+}
+
+/// The first rows of a fragment.
+pub struct Rows {
+    pub columns: Arc<[Member]>,
+    pub rows: Vec<Vec<Value>>,
+    _tally: Tally,
+}
+
+impl Fragment {
+    /// With no plan yet.
+    pub fn new(query: ast::Query, origin: Origin) -> Fragment {
+        Fragment {
+            statement: ast::Statement::Query(Box::new(query)),
+            origin,
+            is_stopped: false,
+            is_first_row: false,
+            plans: RwLock::default(),
+            folded_parts: OnceLock::new(),
+        }
+    }
+
+    /// Has the query stop after so many rows, as the source stops its run. A later row may fail.
+    pub fn stop_after(&mut self, rows: usize) {
+        let ast::Statement::Query(query) = &mut self.statement else { unreachable!("a fragment is made of a query") };
+        let has_table = query.body.as_select().is_some_and(|select| !select.from.is_empty());
+        if has_table && query.limit_clause.is_none() && query.fetch.is_none() {
+            let limit = Some(ast::Expr::value(ast::Value::Number(rows.to_string(), false)));
+            query.limit_clause = Some(ast::LimitClause::LimitOffset { limit, offset: None, limit_by: Vec::new() });
+            self.is_stopped = true;
+        }
+    }
+
+    /// The same query for only its first row, if it can be stopped there.
+    pub fn first_row(&self) -> Option<Fragment> {
+        let ast::Statement::Query(query) = &self.statement else { return None };
+        let mut query = ast::Query::clone(query);
+        query.limit_clause.take_if(|it| matches!(it, ast::LimitClause::LimitOffset { offset: None, .. }));
+        let mut first = Fragment { is_first_row: true, ..Fragment::new(query, self.origin.clone()) };
+        first.stop_after(1);
+        first.is_stopped.then_some(first)
+    }
+
+    /// A fragment, with the same parameters, for each part that [the source computes while it plans](super::folding).
+    pub fn folded_parts(&self) -> &[Fragment] {
+        let ast::Statement::Query(query) = &self.statement else { unreachable!("a fragment is made of a query") };
+        let fragment = |part| Fragment::new(part, self.origin.clone());
+        self.folded_parts.get_or_init(|| folded_parts(query).into_iter().map(fragment).collect())
+    }
+
+    /// The type of the first column of a fragment that has no parameters. It is not run.
+    pub fn first_type(&self, context: &Context) -> SqlResult<Type> {
+        Ok(self.plan(&[], context)?.columns(&self.statement, context)?[0].of.ty)
+    }
+
+    /// Gives at most `rows_max` rows, for parameters of these types and values.
+    pub fn run(&self, types: &[Descriptor], values: &[Value], rows_max: usize, context: &Context) -> SqlResult<Rows> {
+        if context.session.user.is_logging_in {
+            check_may_go_on(context)?;
+        }
+        let context = &*self.context(types, context);
+        let (plan, mut tally) = (self.plan(types, context)?, Tally::default());
+        if let Some(calls) = context.frame.calls.as_ref().filter(|_| !plan.is_expression()) {
+            calls.polling.note_read()?;
+        }
+        let bytes = |rows: &[Vec<Value>]| size_of_val(rows) + rows.iter().flatten().map(footprint).sum::<usize>();
+        let has_failed_by_row = match plan.run(values, context) {
+            Ok(Some(mut rows)) => {
+                rows.truncate(rows_max);
+                charge(&mut tally, bytes(&rows), context)?;
+                return Ok(Rows { columns: plan.columns(&self.statement, context)?, rows, _tally: tally });
+            }
+            Err(error) if plan.is_expression() || !may_succeed_as_report(&error, context) => {
+                return Err(if plan.may_hide_rows() && is_restricted(context) { without_values(error) } else { error });
+            }
+            Ok(None) => false,
+            Err(error) => error.state != SqlState::PROGRAM_LIMIT_EXCEEDED,
+        };
+        context.frame.check_may_be_long()?;
+        let calls = context.frame.calls.as_ref().ok_or_else(|| SqlError::unsupported("a query in a function here"))?;
+        let mut inner = context.clone();
+        inner.frame.reports += 1;
+        if inner.frame.reports > NESTED_REPORTS_MAX {
+            return Err(SqlError::unsupported(format_args!(
+                "nesting more than {NESTED_REPORTS_MAX} reports in functions"
+            ))
+            .with_hint("Write the recursion as a WITH RECURSIVE query."));
+        }
+        let (parameters, mut rows) =
+            (Vec::from_iter(types.iter().map(|it| it.ty).zip(values.iter().cloned())), Vec::new());
+        let mut take = |mut batch: Vec<Vec<Value>>| {
+            batch.truncate(rows_max - rows.len());
+            charge(&mut tally, bytes(&batch), context)?;
+            rows.extend(batch);
+            Ok(rows.len() < rows_max)
+        };
+        match context.runtime.query_engine.run_nested(
+            &self.statement,
+            &parameters,
+            calls.view.clone(),
+            &inner,
+            &mut take,
+        ) {
+            Ok(columns) => Ok(Rows { columns: columns.into(), rows, _tally: tally }),
+            // A report computes many rows at a time.
+            Err(error) if !has_failed_by_row && self.may_be_of_later_row(&error, rows_max, &parameters, &inner) => {
+                Err(error.in_doubt())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether a report may have had this error for a row beyond the first `rows_max`.
+    fn may_be_of_later_row(
+        &self,
+        error: &SqlError,
+        rows_max: usize,
+        parameters: &[(Type, Value)],
+        context: &Context,
+    ) -> bool {
+        let (ast::Statement::Query(query), Some(calls)) = (&self.statement, &context.frame.calls) else { return true };
+        let is_of_data = error.cause == ErrorCause::Raised || error.state.code().starts_with(['2', 'P']);
+        if rows_max == usize::MAX || !is_of_data || query.body.as_select().is_some_and(|it| it.from.is_empty()) {
+            return false;
+        }
+        if error.cause == ErrorCause::InDoubt || context.frame.depth > RETRY_DEPTH_MAX {
+            return true;
+        }
+        // The rows are counted without their columns.
+        let count = format!("WITH \"its rows\" AS (SELECT 1) SELECT 1 FROM \"its rows\" OFFSET {rows_max} LIMIT 1");
+        let (mut count, mut has_more) = (parse_query(&count).expect("it is a plain query"), false);
+        let all_rows = &mut count.with.as_mut().expect("it has a WITH").cte_tables[0].query;
+        all_rows.clone_from(query);
+        all_rows.limit_clause.take_if(|_| self.is_stopped);
+        let mut take = |_| {
+            has_more = true;
+            Ok(false)
+        };
+        let count = ast::Statement::Query(count.into());
+        match context.runtime.query_engine.run_nested(&count, parameters, calls.view.clone(), context, &mut take) {
+            Ok(_) => has_more,
+            // The source too runs a function in FROM to its end.
+            Err(_) => error.cause != ErrorCause::Raised || !reads_only_functions(query),
+        }
+    }
+
+    /// The context in which the fragment is bound and run, with parameters of these types.
+    fn context<'a>(&self, types: &[Descriptor], outer: &'a Context) -> Cow<'a, Context> {
+        let has_own_facts = |it: &Descriptor| {
+            let has_collation = is_collatable(it.ty) && it.facts.collation.is_some();
+            it.facts.declared != Declared::Base || has_collation && it.collation() != outer.frame.collation
+        };
+        let mut context = Cow::Borrowed(outer);
+        if self.origin.within().is_some() {
+            context.to_mut().frame.origin = self.origin.clone();
+        }
+        if self.is_first_row {
+            context.to_mut().frame.tries_first_row = true;
+        }
+        if types.iter().any(has_own_facts) {
+            context.to_mut().frame.parameter_facts = Some(types.iter().map(|it| it.facts.clone()).collect());
+        }
+        context
+    }
+
+    fn plan(&self, types: &[Descriptor], context: &Context) -> SqlResult<Arc<dyn BodyPlan>> {
+        if let Some(plan) = self.plans.read().iter().find(|plan| plan.is_current(types, context)) {
+            return Ok(plan.clone());
+        }
+        let ast::Statement::Query(query) = &self.statement else { unreachable!("a fragment is made of a query") };
+        let plan = context.runtime.planner.plan(query, expression_of(query), types, context)?;
+        let mut plans = self.plans.write();
+        plans.retain(|kept| kept.may_be_current());
+        plans.truncate(PLANS_MAX - 1);
+        plans.insert(0, plan.clone());
+        Ok(plan)
+    }
+}
+
+/// Counts `bytes` more against the node's memory for statements.
+pub fn charge(tally: &mut Tally, bytes: usize, context: &Context) -> SqlResult<()> {
+    if tally.try_add(bytes, &context.runtime.memory) {
+        return Ok(());
+    }
+    Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory for the rows and variables of a function")
+        .with_hint("Give it fewer rows, or start the node with a larger --query-memory."))
+}
+
+/// Fails if a login trigger has changed a setting that its next step would go by on the source.
+fn check_may_go_on(context: &Context) -> SqlResult<()> {
+    let changes = context.session.setting_changes.lock();
+    let Some(change) = changes.iter().find(|it| bears_on_answers(&it.name) || it.name == "row_security") else {
+        return Ok(());
+    };
+    Err(SqlError::unsupported(format_args!("a login trigger that goes on after it has set {}", change.name))
+        .with_hint("Make that its last step, or a trigger of its own."))
+}
+
+fn reads_only_functions(query: &ast::Query) -> bool {
+    let is_call = |from: &ast::TableWithJoins| {
+        from.joins.is_empty() && matches!(from.relation, ast::TableFactor::Table { args: Some(_), .. })
+    };
+    query.body.as_select().is_some_and(|select| select.from.iter().all(is_call))
+}
+
+fn may_succeed_as_report(error: &SqlError, context: &Context) -> bool {
+    error.state == SqlState::PROGRAM_LIMIT_EXCEEDED
+        || context.frame.depth <= RETRY_DEPTH_MAX
+            && !["54", "57"].iter().any(|class| error.state.code().starts_with(class))
+}
+
+/// PostgreSQL's error for a recursion that does not end.
+pub fn too_deep() -> SqlError {
+    SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+        .with_hint("Functions call each other too deeply.")
+}
+
+impl Rows {
+    /// The type of each column.
+    pub fn types(&self) -> impl Iterator<Item = &Descriptor> {
+        self.columns.iter().map(|column| &column.of)
+    }
+}
