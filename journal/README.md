@@ -170,6 +170,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [350](350-operators-that-spill.md) Operators that spill, and one hash table for all partitions
 - [420](420-a-third-plan.md) A third plan, and three differences that stay
 - [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
+- [511](511-four-crates-of-sql.md) Four crates of SQL, and one walk
 
 ## Memory
 

@@ -177,7 +177,7 @@ fn no_cycle_of_imports_is_new_or_has_grown() {
 fn a_cycle_may_shrink_but_not_grow() {
     let mut files = Crate::default();
     for (file, next) in [("hen", "egg"), ("egg", "chick"), ("chick", "hen"), ("fox", "hen")] {
-        files.add(vec![file.into()], &format!("use crate::{next}::It;"));
+        files.add(vec![file.into()], &format!("use crate::{next}::*;"));
     }
     let unknown = |known| unknown_cycles("farm", &files.imports(), known);
     assert_eq!(unknown("farm: chick egg hen rooster"), [""; 0]);
