@@ -340,6 +340,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [430](430-the-last-outside-check.md) The last outside check before 0.2.0
 - [443](443-a-restart-after-every-frame.md) A restart after every frame
 - [446](446-a-stricter-oracle.md) A stricter oracle
+- [510](510-lists-that-write-themselves.md) Lists that write themselves, and a README that leads with a gain
 
 ## Accounts
 
