@@ -3,7 +3,7 @@
 - **Topic:** Testing
 
 **The problem.** Each open bug stood in four places, which were kept by hand: its file, the list of bugs, the known issues and the README, of which the titles were 72%.
-Only five of the hundred known issues had a workaround. The journal's index had fallen out of order, with 70 entries on all subjects under "Testing". And the checks of all this ran in the end-to-end
+Only five of the hundred known issues had a workaround. The journal's index had fallen out of order, with dozens of entries on all subjects under "Testing". And the checks of all this ran in the end-to-end
 tests, so a broken link showed only after the product had been built.
 
 | Option | Verdict |
