@@ -7,8 +7,7 @@ use freshet_value::known::find_built_in;
 use freshet_value::typing::{array_type, unbounded};
 use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 
-use crate::names::PG_CATALOG;
-use crate::names::{name_in_schema, system_type_name};
+use crate::names::{INFORMATION_SCHEMA, PG_CATALOG, name_in_schema, system_type_name};
 
 const CHARACTERS_MAX: u64 = 10 << 20;
 
@@ -22,13 +21,27 @@ pub fn system_type(data_type: &DataType) -> Option<Type> {
     if let DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) = data_type {
         return system_type(element).filter(|ty| !matches!(ty, Type::Array(_) | Type::Opaque(_))).map(Type::array_of);
     }
-    Some(match &*system_type_name(data_type)? {
+    Some(match &*type_name(data_type)? {
         "name" | "char" | "aclitem" | "pg_node_tree" | "sql_identifier" => Type::Text,
         "character_data" => Type::Varchar(None),
         "xid" => OID,
         name if let Some(ty) = find_built_in(|_, known| known == name) => ty,
         name => Type::Oid(kind_named(name)?),
     })
+}
+
+/// The name of one of the system's types. A domain of `information_schema` counts only with that schema.
+pub fn type_name(data_type: &DataType) -> Option<std::borrow::Cow<'_, str>> {
+    const DOMAINS: [&str; 5] = ["sql_identifier", "character_data", "yes_or_no", "cardinal_number", "time_stamp"];
+    match data_type {
+        DataType::Custom(name, _)
+            if name.0.len() == 2
+                && let Some(domain) = name_in_schema(name, INFORMATION_SCHEMA) =>
+        {
+            Some(domain).filter(|domain| DOMAINS.contains(&&**domain))
+        }
+        _ => system_type_name(data_type).filter(|name| !DOMAINS.contains(&&**name)),
+    }
 }
 
 pub fn type_of(data_type: &DataType) -> SqlResult<Type> {

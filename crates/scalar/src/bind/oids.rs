@@ -2,7 +2,7 @@
 //! A `name` and a `"char"` are text. Like all names in system tables they sort by their bytes, so psql works whatever the
 //! collation of the database. Only text that is cast to a name keeps the collation that it had.
 
-use freshet_context::system::INFORMATION_SCHEMA;
+use freshet_syntax::types::type_name;
 use freshet_types::{Declared, OidKind, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::oid::{OID, kind_name, named_kind, needs_names, vector_element};
@@ -11,8 +11,7 @@ use freshet_value::typing::{element_type, is_collatable, is_string};
 use sqlparser::ast::{self, DataType};
 
 use super::{Binder, Typed};
-use crate::names::system_type_name;
-use crate::{Expr, name_in_schema, unparenthesized};
+use crate::{Expr, unparenthesized};
 
 const VECTOR_AS_ARRAY: &str = "vector as array";
 const GIVE_NAMES: [&str; 11] = [
@@ -39,19 +38,6 @@ pub(super) fn declared_result(function: &str) -> Declared {
         "name of oid" | "current_schemas" => Declared::Base,
         _ if GIVE_NAMES.contains(&function) => Declared::Name,
         _ => Declared::Base,
-    }
-}
-
-fn type_name(data_type: &DataType) -> Option<std::borrow::Cow<'_, str>> {
-    const DOMAINS: [&str; 5] = ["sql_identifier", "character_data", "yes_or_no", "cardinal_number", "time_stamp"];
-    match data_type {
-        DataType::Custom(name, _)
-            if name.0.len() == 2
-                && let Some(domain) = name_in_schema(name, INFORMATION_SCHEMA) =>
-        {
-            Some(domain).filter(|domain| DOMAINS.contains(&&**domain))
-        }
-        _ => system_type_name(data_type).filter(|name| !DOMAINS.contains(&&**name)),
     }
 }
 
