@@ -23,7 +23,7 @@ Each was seen on real processes. The causes are by reading.
 - With `pgoutput` and only a standby in the URL, a restart of that standby after `ALTER PUBLICATION … ADD TABLE` cost a copy.
 - A prepared `= ANY('{payed}')` is `22P02` once that label is renamed.
 - A clean stop took 16 s, on a loaded machine, to store the last rows of 150 tables that had just been set aside.
-- `freshet backup` took 46 s of a core for 2,000 views. `pg_dump` of a replica leaves out unlogged rows in silence, and fails with `--quote-all-identifiers` or beside a user mapping.
+- `freshet backup` took 46 s of a core for 2,000 views. `pg_dump` of a replica fails with `--quote-all-identifiers` or beside a user mapping.
 - While a job locks a table, unrelated DDL makes that table's views and SQL functions `55006` until the job ends.
 - 1,200 clients that each asked for 77 MB of rows and read none took a primary with 256 MB to 336. Each is counted at 24 kB, and holds about 130: an unsent batch, and two pieces of its answer. A test would need gigabytes of sockets' buffers.
 
@@ -32,9 +32,7 @@ Each was seen on real processes. The causes are by reading.
 - A halted table's last snapshot is in memory for about a second, and longer if many halt at once. A crash then loses it, if the store has been flushed meanwhile.
 - An index goes unseen if `indisvalid` is cleared in one statement and `indisready` in the next.
 - Before the first copy lists its tables, one that was made and renamed while no decoder ran is caught only by its key's name.
-  A decoder that finds lost commits sends one frame before it saves a new exclusion's tables, and a new entry of `--exclude-columns` is saved shortly before its columns.
 - The doubt about sequences after a restart of the source is only in the decoder's memory.
-- A host is no longer waited for after one failed connection, so a wait might pass too soon if that host is promoted within 250 ms.
 
 ## Reported with no script
 

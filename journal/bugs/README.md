@@ -10,16 +10,18 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a standby that replays from an archive, a commit could be applied twice](archive-fed-standby-can-double-a-commit.md)
 - Fixed: [A backup changed the meaning of two kinds of view](backup-changes-views-silently.md)
 - Fixed: [A backup took the later columns out of a view of whole rows](backup-narrows-a-view-of-whole-rows.md)
-- **Open:** [A backup can take later columns out of a whole row, in a view that has a `*` too](backup-narrows-a-whole-row-beside-a-star.md)
-- **Open:** [A backup can take a later column out of a whole row, if the view uses that name elsewhere](backup-narrows-a-whole-row-with-no-star.md)
+- Fixed: [A backup can take later columns out of a whole row, in a view that has a `*` too](backup-narrows-a-whole-row-beside-a-star.md)
+- Fixed: [A backup can take a later column out of a whole row, if the view uses that name elsewhere](backup-narrows-a-whole-row-with-no-star.md)
 - Fixed: [A backup of a `bpchar[]` column loaded nothing](backup-of-a-bpchar-array-loads-nothing.md)
 - Fixed: [A new column made a row too long for any backup to be loaded](backup-of-a-grown-row-loads-nothing.md)
 - Fixed: [A backup of a row that prints very long loaded nothing](backup-of-a-long-printed-row-loads-nothing.md)
 - Fixed: [A backup succeeded, and loaded nothing, because two views were out of order](backup-succeeds-but-does-not-load.md)
 - Fixed: [A backup with a broken view succeeded, and loaded nothing](backup-with-a-broken-view-loads-nothing.md)
 - Fixed: [After a change from `--read wal` to `pgoutput`, the decoder takes another subscriber's slot of its name](change-of-front-end-takes-a-subscribers-slot.md)
+- Fixed: [Rows were lost when a new C library let a key in twice](changed-collation-repeats-keys.md)
 - Fixed: [A replica that stops within a second of giving up a table's rows for a copy keeps none of them](clean-stop-just-after-a-halt-drops-the-last-copy.md)
 - Fixed: [Rows and columns of a table from single-user mode never arrived](column-added-to-a-single-user-table-never-arrives.md)
+- Fixed: [A column that was dropped after `CLUSTER` broke its table](column-dropped-after-cluster-breaks-its-table.md)
 - Fixed: [A column that was dropped during a copy left its table unreadable](column-dropped-during-a-copy-breaks-its-table.md)
 - Fixed: [With `pgoutput`, a commit that had a replication origin could hide a restore, for good](commit-with-an-origin-hides-a-restore.md)
 - Fixed: [A copy from a standby made that standby lose committed rows](copy-corrupts-the-standby-beside-a-savepoint.md)
@@ -38,15 +40,16 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A dump had rows that its own constraints forbade](dump-has-rows-that-its-constraints-forbid.md)
 - Fixed: [For a few seconds after the source's first large object, a dump succeeds without it](dump-lacks-a-new-large-object.md)
 - Fixed: [A replica said that there were no large objects, and a dump succeeded without them](dump-lacks-large-objects.md)
-- **Open:** [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](dump-misses-a-short-lived-large-object.md)
+- Fixed: [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](dump-misses-a-short-lived-large-object.md)
 - **Open:** [A dump misses a `setval` that goes back by less than a second's values](dump-misses-a-small-backward-setval.md)
+- Fixed: [`pg_dump` of a replica left out the rows of unlogged tables in silence](dump-skips-unlogged-rows.md)
 - Fixed: [Rows were lost if repeated keys were deleted after their index was switched on again](duplicates-removed-after-a-failed-reindex-lose-rows.md)
 - Fixed: [Behind an emptied decoder, a lone voter on an old disk acknowledged writes though a replica was ahead](emptied-decoder-hides-an-old-disk.md)
 - Fixed: [After a switchover and back, commits never arrived, or our sender crashed the source](failback-loses-commits-made-meanwhile.md)
 - Fixed: [Updates that took turns by `FOR UPDATE` on a parent row were lost](for-update-misses-last-holder.md)
-- **Open:** [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
+- Fixed: [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
 - Fixed: [Held rows could push out the keys that guard a `COPY` against a delete](held-rows-push-out-the-keys-of-a-copy.md)
-- **Open:** [Rows are lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](index-switched-off-and-replaced-unseen-loses-rows.md)
+- Fixed: [Rows were lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](index-switched-off-and-replaced-unseen-loses-rows.md)
 - Fixed: [Rows were lost if an index was switched off and on by hand while the decoder polled or was down](index-switched-off-between-readings-loses-rows.md)
 - Fixed: [Rows were lost if a load cleared `indisunique`, or `indisvalid` together with `indisready`](index-switched-off-by-other-flags-loses-rows.md)
 - Fixed: [A job was lost when another was resumed](job-is-lost-when-another-resumes.md)
@@ -73,11 +76,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An old voter that was added to a restored group mixed the two histories](old-voter-keeps-a-lost-commit.md)
 - Fixed: [An outdated store was removed although its successor lacked a table](outdated-store-goes-while-its-table-does-not-stream.md)
 - Fixed: [An outdated store was deleted with the last copy of lost commits](outdated-store-is-deleted-with-the-lost-commits.md)
-- **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive](pgoutput-misses-changes-by-pg-surgery.md)
+- **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive if it is installed and dropped between two readings](pgoutput-misses-changes-by-pg-surgery.md)
 - Fixed: [A portal took its snapshot at its first Execute, and so showed its transaction's later writes](portal-takes-its-snapshot-late.md)
 - Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](prepared-savepoint-older-than-the-slot-is-lost.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](promotion-during-a-copy-loses-a-prepared-job.md)
-- **Open:** [Rows are lost if an index is rebuilt while `indisunique` is cleared](reindex-while-not-unique-loses-rows.md)
+- Fixed: [Rows were lost if an index is rebuilt while `indisunique` is cleared](reindex-while-not-unique-loses-rows.md)
 - Fixed: [Rows were lost if one transaction truncated or altered a table, and loaded repeated keys with its index switched off by hand](reload-with-its-index-switched-off-loses-rows.md)
 - Fixed: [A reloaded table was empty after a restart of the decoder](reloaded-table-is-empty-after-a-restart.md)
 - Fixed: [Two remedies of `source check` made a superuser, or emptied another subscriber](remedies-do-harm.md)
@@ -95,7 +98,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A slot that was moved to between the lost commit and the next landmark hid a restore, for good](slot-moved-a-little-hides-a-restore.md)
 - Fixed: [`source remove` dropped another subscriber's slot](source-remove-drops-a-subscribers-slot.md)
 - Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](standbys-landmark-hides-a-restore.md)
-- **Open:** [Rows are lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
+- Fixed: [Rows were lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
 - Fixed: [A table that was made in single-user mode never changed](table-made-in-single-user-mode-never-changes.md)
 - Fixed: [A change of the catalog while the slot was being made lost a table's later rows](table-published-while-the-slot-is-made-loses-commits.md)
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
@@ -103,7 +106,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](upgrade-breaks-a-view-and-every-backup.md)
-- **Open:** [Rows are lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
+- Fixed: [Rows were lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
 - Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](vacuum-full-makes-an-unsound-index-a-key.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](verify-destroys-a-table-on-the-source.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](voters-on-old-disks-lead-until-a-follower-calls.md)
@@ -111,6 +114,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With `--read wal`, commits were skipped after a restore of the source, or the decoder was stuck](wal-restored-source-skips-commits.md)
 - Fixed: [A write by key read its row from the newest commits and its subqueries from an older snapshot](write-by-key-sees-half-a-commit.md)
 - Fixed: [A waiting write took a new row for the deleted one that had had its key](write-takes-new-row-for-old.md)
+- Fixed: [A wrong LSN from `pg_logical_emit_message` hid a restore](wrong-lsn-of-a-message-hides-a-restore.md)
 
 ## Wrong answers
 
@@ -141,6 +145,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`FETCH`, `EXECUTE` and `SHOW ALL` ignored their portal's row limit](commands-ignore-a-row-limit.md)
 - **Open:** [New indexes, constraints and comments reach the catalog seconds late](comments-and-indexes-reach-the-catalog-late.md)
 - Fixed: [`COMMIT AND CHAIN` gave an error for a commit that had taken effect](commit-and-chain-denies-a-commit.md)
+- Fixed: [The rows of a chunk vanished when TimescaleDB compressed it](compressed-chunks-vanish.md)
 - Fixed: [A concatenated key was lost in a longer label](concatenated-key-is-lost-in-a-longer-label.md)
 - Fixed: [A condition on a join's key can fail for a value of the other table](condition-on-a-join-key-fails-for-the-other-table.md)
 - Fixed: [A cast failed for rows that a `MATERIALIZED` query, `OFFSET 0` or `EXCEPT` had left out](condition-passes-a-fence.md)
@@ -158,6 +163,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`DROP TABLE … CASCADE` dropped a view that never read the table, and `ALTER TABLE` accepted a view](ddl-mistakes-a-view.md)
 - Fixed: [The decoder followed a stale copy of its primary](decoder-prefers-a-stale-clone-to-its-primary.md)
 - Fixed: [An unused `WINDOW` on a denied column, and names in a closed schema, are answered](denied-name-passes-where-it-is-not-read.md)
+- Fixed: [A table that Citus had distributed had other rows](distributed-table-has-other-rows.md)
 - **Open:** [After a restore of the source, replicas showed lost commits until a decoder connected](documented-lost-commits-after-restore.md)
 - Fixed: [An object that came and went between two readings of the catalog was never seen](documented-short-lived-objects.md)
 - Fixed: [`verify` said "agrees" having compared nothing](documented-verify-passes-unread-tables.md)
@@ -176,7 +182,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](failed-session-hides-a-restore.md)
 - Fixed: [A failover that lost commits went unnoticed while a copy of all tables was pending](failover-during-a-pending-copy-hides-lost-commits.md)
 - Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](failover-inside-a-record-costs-a-copy.md)
-- **Open:** [Replicas show commits that a failover loses, if the promoted standby was five seconds behind](failover-loses-commits-that-replicas-showed.md)
+- **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
 - Fixed: [Comparing a date past the year 294276 with a timestamp was `22008`](far-date-cannot-be-compared-with-a-timestamp.md)
 - Fixed: [Finding no row violated a `NOT NULL` domain](finding-no-row-violates-a-not-null-domain.md)
 - Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](followed-row-fails-under-read-committed.md)
@@ -237,7 +243,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
 - Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](long-names-ignore-the-encoding.md)
 - Fixed: [Replicas showed lost commits for 30 s more if the active decoder was lost with the primary](lossy-failover-with-a-decoder-lost-shows-lost-commits.md)
-- **Open:** [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
+- Fixed: [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
 - Fixed: [A kept call ran a body that a restore had lost](lost-function-still-runs-after-a-restore.md)
 - Fixed: [A lost migration showed for as long as the fresh copy lasted](lost-migration-is-shown-during-the-fresh-copy.md)
 - Fixed: [A materialized view did not hide a view of its name](materialized-view-does-not-hide-a-view.md)
@@ -249,7 +255,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [In EUC_JP, a name with the rarer of two codes for a character was taken for the other](name-with-two-codes-is-taken-for-its-twin.md)
 - Fixed: [A table that existed got `42P01`, just after its namesake was dropped](namesake-called-missing.md)
 - Fixed: [A function outside the search path closed its built-in namesake](namesake-off-the-path-closes-a-built-in.md)
-- **Open:** [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
+- Fixed: [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A new sequence "did not exist" for a moment](new-sequence-does-not-exist.md)
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](oid-outgrows-32-bits.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](old-decoder-leaves-lost-commits-shown.md)
@@ -302,9 +308,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Values of `regconfig` were shown under another name, and a deleted row stayed](regconfig-values-go-wrong.md)
 - Fixed: [A pattern ignored case by the ICU locale's rules](regex-ignores-case-by-the-icu-locales-rules.md)
 - **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
+- **Open:** [A key that a broken index lets in twice shows as one row, until the replica next counts its table](repeated-key-is-folded-until-the-next-count.md)
 - Fixed: [A subquery that was repeated as a key was not taken for it](repeated-subquery-is-not-taken-for-its-key.md)
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
 - Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](replica-goes-back-to-the-old-primary.md)
+- Fixed: [With `pgoutput`, a replica showed a commit of whose record the standby had only half](replica-shows-a-commit-of-which-the-standby-has-half.md)
 - Fixed: [A replica that waited for room, with no transaction open, heard of no restore](replica-that-waits-for-room-hears-nothing.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](replicas-go-back-when-the-followed-standby-is-down.md)
 - Fixed: [A report is refused if its view reads a table whose every column is excluded](report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
@@ -312,6 +320,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restore from a dump goes unnoticed if the URL names a second host](restore-from-a-dump-goes-unnoticed-with-two-hosts.md)
 - Fixed: [A restore of the source that lost only a migration went unnoticed](restore-that-loses-only-a-migration-goes-unnoticed.md)
 - Fixed: [After a restore with no slot, replicas showed lost commits though the decoder had connected](restored-source-lost-commits-still-shown.md)
+- Fixed: [A restored voter did not refuse a position that the restore had lost](restored-voter-does-not-refuse-a-lost-position.md)
 - Fixed: [`width_bucket`, `corr`, intervals and `to_char` gave another version's results](results-of-other-versions.md)
 - Fixed: [A resumed reload doubled the rows whose keys it changed](resumed-reload-doubles-rekeyed-rows.md)
 - Fixed: [`RETURN QUERY` lost its rows before a caught error](return-query-loses-its-rows-before-a-caught-error.md)
@@ -329,6 +338,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row could take a long value of another table](row-takes-the-long-value-of-another-table.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
+- **Open:** [With `pgoutput`, rows that `CLUSTER` drops through a broken index stay on replicas](rows-that-cluster-drops-stay-on-replicas.md)
 - **Open:** [Rows that PostgreSQL's `CLUSTER` loses stay on replicas](rows-that-cluster-loses-stay-on-replicas.md)
 - Fixed: [Rows with an `interval(3)` were refused](rows-with-an-interval-of-a-precision-are-refused.md)
 - Fixed: [A safe cast was refused for the word `unknown`](safe-cast-fails-for-the-word-unknown.md)
@@ -354,6 +364,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a standby, a cast whose transaction was open during a reading could come and go unseen](short-lived-cast-unseen-on-a-standby.md)
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](short-lived-type-can-go-unseen.md)
 - Fixed: [`id>-1` was refused](sign-after-an-operator-is-refused.md)
+- Fixed: [A primary that died in silence made replicas show commits that its standby lacked](silent-primary-makes-replicas-show-lost-commits.md)
 - Fixed: [Replicas apply the policies of a table from single-user mode, which the source ignores](single-user-tables-policy-is-applied-only-by-replicas.md)
 - Fixed: [Eighteen rare forms gave another answer than the source's](small-differences.md)
 - Fixed: [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)
@@ -380,6 +391,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A subquery with `UNION` or `*` lost its column's name, so `ORDER BY` took another column](subquery-loses-its-columns-name.md)
 - Fixed: [A write's subquery took an inner table for the written row's column of the same name](subquery-takes-a-table-for-the-rows-column.md)
 - Fixed: [After its machine was suspended, an old leader or a replica answered stale reads](suspended-machine-answers-stale.md)
+- Fixed: [With `pgoutput`, a table of another access method went stale, or refused inserts on the source](table-of-another-method-goes-stale.md)
 - Fixed: [`pg_trgm.similarity_threshold` was not taken from the server's file](threshold-of-similarity-in-the-servers-file-is-not-taken.md)
 - Fixed: [`avg` and `date_trunc` of a time were `42883`](time-is-not-taken-for-an-interval.md)
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](timeline-hides-a-restore.md)
@@ -429,9 +441,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](wait-for-lsn-between-two-restores.md)
 - Fixed: [The documented wait for one's own write missed an asynchronous commit](wait-for-lsn-misses-an-asynchronous-commit.md)
 - Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](wait-passes-behind-a-standby-of-a-restored-primary.md)
-- **Open:** [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
+- Fixed: [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed just after a promotion, while the old primary still ran](wait-passes-just-after-a-promotion-beside-the-old-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](wait-passes-on-a-lost-history.md)
+- Fixed: [`WAIT FOR LSN` passed on the old primary's word after its address had moved](wait-passes-on-the-old-primary-after-its-address-moves.md)
 - Fixed: [A write tested a wide row twice if it had to wait for it](waited-for-wide-row-is-tested-twice.md)
 - Fixed: [With `--read wal`, a database that was swapped back kept the other one's rows](wal-database-swapped-back-keeps-the-others-rows.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](waymark-hides-an-undone-restore.md)
@@ -444,15 +457,17 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## Security
 
 - Fixed: [A mistake in the `--config` file prints the source's password](bad-config-prints-the-password.md)
+- Fixed: [A bare entry of `--exclude-columns` that matched nothing was silent](bare-excluded-column-that-matches-nothing-is-silent.md)
 - Fixed: [Behind the built-in primary, exclusions were accepted and ignored](built-in-primary-ignores-exclusions.md)
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
-- **Open:** [Excluded values reach the disks through triggers' copies, renamed columns and defaults](copies-of-excluded-values-reach-the-disks.md)
+- **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
 - Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](crash-in-the-cap-wipes-the-trace-of-a-protection.md)
 - Fixed: [`CURRENT_ROLE` was taken for a column](current-role-is-taken-for-a-column.md)
 - Fixed: [A cursor kept the current_schema of its declaration](cursor-keeps-the-schema-of-its-declaration.md)
 - Fixed: [A cursor gave the rows of the tenant that was set at its DECLARE](cursor-keeps-the-tenant-of-its-declaration.md)
 - Fixed: [A cursor saw the pool's other queries after SET ROLE](cursor-sees-the-pools-queries-after-set-role.md)
+- Fixed: [A decoder's core dump had other databases' rows and password verifiers](decoder-dumps-core.md)
 - Fixed: [A superuser's decoder passed by the source's event triggers](decoder-passes-by-event-triggers.md)
 - **Open:** [A decoder that loses its disk and its slot, while every replica is away, goes by its flags alone](decoder-that-loses-every-trace-forgets-its-exclusions.md)
 - Fixed: [A search path of the decoder's user refused every other login's queries](decoders-own-settings-refuse-other-logins.md)
@@ -535,8 +550,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A standby decoder was counted among the replicas that had called](standby-decoder-counts-as-a-replica.md)
 - Fixed: [A standby decoder with other flags sent excluded columns and tables](standby-decoder-sends-excluded-columns.md)
 - Fixed: [A table that took an excluded name and gave it up again, while no decoder ran, was replicated](table-renamed-unseen-escapes-its-exclusion.md)
-- **Open:** [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](table-that-leaves-no-trace-escapes-its-exclusion.md)
-- **Open:** [A table that is only left out of `--tables` does not make its row type private](unlisted-tables-row-type-is-not-private.md)
+- Fixed: [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](table-that-leaves-no-trace-escapes-its-exclusion.md)
+- Fixed: [A table that is only left out of `--tables` does not make its row type private](unlisted-tables-row-type-is-not-private.md)
 - Fixed: [A node that could not read users.toml kept the sessions of removed users](unreadable-users-file-keeps-removed-users.md)
 - Fixed: [After a restore, a table that had been rotated unseen was replicated](unseen-rename-leaks-after-lost-commits.md)
 - Fixed: [A decoder that was upgraded from 0.1.0 forgot, with its disk, to keep rows under row security off the nodes](upgraded-decoder-forgets-row-security-with-its-disk.md)
@@ -558,7 +573,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
 - **Open:** [A copy makes `DROP ROLE` fail for a table's former owner](copy-leaves-a-procedure-that-fails-drop-role.md)
 - Fixed: [A crash of the source amid a copy made `DROP ROLE` fail for good](crash-amid-a-copy-leaves-a-procedure.md)
+- Fixed: [With `pgoutput`, `create_hypertable` failed for a new table](create-hypertable-fails-on-the-source.md)
 - Fixed: [The end of a copy could make a `CREATE INDEX` on the source fail](create-index-fails-as-a-copy-ends.md)
+- Fixed: [The decoder made its source crash again and again](decoder-crashes-the-source-again-and-again.md)
 - Fixed: [A decoder left a slot with no cap on another cluster's standby](decoder-leaves-an-uncapped-slot-on-a-strangers-standby.md)
 - **Open:** [`SET UNLOGGED` and `SET EXPRESSION` fail on a followed table, unless a superuser has installed our triggers](documented-set-unlogged-fails.md)
 - Fixed: [A common event trigger blocked the publication, and updates on the source failed for ever](event-trigger-blocks-the-publication.md)
@@ -714,6 +731,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A job that fills a follower's disk stops it for good, even once it is rolled back](rolled-back-job-leaves-replica-full-for-good.md)
 - Fixed: [Jobs that have been rolled back fill the decoder's disk again and again](rolled-back-jobs-fill-the-disk-again.md)
 - Fixed: [Long values that have been rolled back to a savepoint are spilled again and again](rolled-back-savepoints-fill-the-disk-again.md)
+- Fixed: [Schemas that many roles may use killed the decoder](schemas-that-many-roles-may-use-kill-the-decoder.md)
 - Fixed: [A second cluster with the same slot name takes the first one's slot at its next restart](second-cluster-takes-the-slot.md)
 - Fixed: [One report halts a replica that may open only 1,024 files](segments-use-up-open-files.md)
 - Fixed: [A session panicked as its leader stepped down](session-panics-as-its-leader-steps-down.md)
@@ -730,7 +748,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Some statements ignore `statement_timeout` and `pg_terminate_backend`](statements-that-cannot-be-stopped.md)
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
-- **Open:** [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
+- Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
 - Fixed: [A standby that took the slot from a decoder paused in its first copy could then wait for that decoder](takeover-of-a-first-copy-may-wait.md)
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
@@ -745,7 +763,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Writes that wait for a lock with a wide value in hand can hold up all reads of wide rows](waiters-with-wide-values-block-reads.md)
 - Fixed: [What a waiting session took from its client could fill the disk for everybody](waiting-input-takes-the-reserve.md)
 - Fixed: [After one stall, every `WAIT FOR LSN` timed out for good](waits-all-time-out-for-good-after-one-short-stall.md)
-- **Open:** [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
+- Fixed: [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
 - Fixed: [Behind a delayed standby, waits timed out once the decoder had connected again](waits-time-out-behind-a-delayed-standby-after-a-reconnection.md)
 - **Open:** [Behind a delayed standby, waits time out for the length of the delay after a restart of the decoder or of either server](waits-time-out-behind-a-delayed-standby-after-a-restart.md)
 - Fixed: [With `--read wal`, commits of wide rows made the decoder panic at every start](wal-commits-overflow-a-frame.md)
@@ -779,6 +797,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Each new label kept a copy of its whole enum, for ever](every-new-label-keeps-a-copy-of-its-enum.md)
 - **Open:** [Up to PostgreSQL 16, each `REINDEX` costs a copy if `old_snapshot_threshold` is set](every-reindex-costs-a-copy-under-old-snapshot-threshold.md)
 - **Open:** [A failover to a standby that lags within a rolled-back job costs a copy of all tables](failover-after-a-rolled-back-job-costs-a-copy.md)
+- Fixed: [A failover beside an open job was taken for lost commits](failover-beside-an-open-job-is-taken-for-lost-commits.md)
 - **Open:** [After DDL that was undone while the decoder was down, each `VACUUM FULL` costs a copy until `REINDEX`](false-lapse-costs-a-copy-at-every-vacuum-full.md)
 - Fixed: [A filter gathered thousands of long rows if they followed short ones](filter-gathers-long-rows-that-follow-short-ones.md)
 - Fixed: [One open cursor in each of many sessions takes a node far over its budget](first-cursors-exceed-memory.md)

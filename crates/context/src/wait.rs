@@ -40,7 +40,7 @@ fn progress(target: Target, database: &dyn Database) -> SqlResult<Lsn> {
     }
 }
 
-/// Returns once a replica shows every commit up to the target.
+/// Returns once a replica shows every commit up to the target. Any node fails for one of another history.
 async fn reach(target: Target, database: &dyn Database) -> SqlResult<()> {
     match target {
         Target::Bare(lsn) => {
@@ -50,9 +50,8 @@ async fn reach(target: Target, database: &dyn Database) -> SqlResult<()> {
             database.await_late_commits(database.record_end_before(lsn)).await;
             database.check_has_used(lsn)
         }
-        Target::InHistory { .. } if !database.is_replica() => Ok(()),
         Target::InHistory { lsn, term } => {
-            while progress(target, database)? < lsn {
+            while database.is_replica() && progress(target, database)? < lsn {
                 database.await_log_position(lsn).await;
             }
             if database.term_at(lsn)? == Some(term) { Ok(()) } else { Err(of_another_history(target)) }

@@ -5,8 +5,10 @@
 //! stored has a [`Format`].
 
 pub mod access_paths;
+pub mod balance;
 pub mod cell;
 pub mod change;
+pub mod choices;
 pub mod columnar;
 pub mod copy;
 mod crc;
@@ -28,6 +30,7 @@ pub mod overrides;
 pub mod partial;
 pub mod partitions;
 pub mod position;
+pub mod protections;
 pub mod record;
 pub mod rights;
 pub mod roles;

@@ -53,6 +53,9 @@ impl Service for Node {
             true => self.shell.stream(),
             false => Err(Broken::Peer("it is filling itself".into())),
         };
+        if let Request::Commits { follower, tip, .. } | Request::Watch { follower, tip } = &request {
+            self.check_returning_replica(follower, *tip).await?;
+        }
         let followed = self.followed.lock().clone();
         match request {
             Request::Partner(request) => self.answer_partner(request, link).await,
@@ -63,6 +66,15 @@ impl Service for Node {
                 let (database, relay) = (stream()?.database(), WhileBehind::Relay(&mut link.sender));
                 let position = peer::ask_position(&self.shell.env, active, database, tip, hops, reach, relay).await?;
                 link.sender.send(&Message::Tip(position)).await
+            }
+            Request::Miscounts { tables, hops } => {
+                match &followed {
+                    Some(active) => {
+                        peer::report_miscounts(&self.shell.env, active, stream()?.database(), tables, hops).await?;
+                    }
+                    None => self.status.miscounts.lock().extend(tables),
+                }
+                link.sender.send(&Message::Ping).await
             }
             Request::Verify | Request::Recopy(_) if let Some(active) = &followed => {
                 Err(Broken::Peer(format!("it stands by; ask the active decoder, at {active}")))

@@ -33,7 +33,7 @@ impl Translation<'_> {
     ) -> Result<Infallible> {
         let (session, mailbox, passed) = (self.session, self.mailbox, self.translator.log.source_position().passed);
         tokio::select! {
-            never = mailbox.receipts.run(&session.source.server, passed, &mailbox.filled) => match never {},
+            never = mailbox.receipts.run(&session.source, &session.status.slot, passed, &mailbox.filled) => match never {},
             ended = self.follow(feed, arrived, probed, changed_settings, mirrored) => ended,
         }
     }
@@ -52,10 +52,6 @@ impl Translation<'_> {
         let mut meter = CopyMeter::default();
         let mut are_roles_overdue = false;
         let mut has_inherited = !self.translator.log.catalog().kept_off_before.clone().without_tables().0.is_empty();
-        // The first frame saves a new entry of `--exclude`, and may leave before the catalog has been judged.
-        if self.session.source.seen.excluded_tables.has_news() {
-            self.session.source.seen.excluded_tables.save_in(&mut self.translator.log.catalog_mut().kept_off_before);
-        }
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
             let mut sequences = None;
@@ -76,9 +72,11 @@ impl Translation<'_> {
                 Ok(())
             };
             self.outlet.meanwhile(&mut self.translator.log, input).await??;
-            if let Some(settings) = settings {
-                self.translator.log.commit_settings(&settings);
-                are_roles_overdue = false;
+            are_roles_overdue &= settings.is_none();
+            let miscounts = std::mem::take(&mut *self.session.status.miscounts.lock());
+            let taken = settings.map_or(Ok(()), |settings| self.translator.take_settings(&settings));
+            if let Err(why) = taken.and(self.translator.take_miscounts(&miscounts)) {
+                return self.outlet.send(&mut self.translator.log).await.and(Err(why));
             }
             if !batch.is_empty() && self.session.status.roles_deadline.is_missed() && !are_roles_overdue {
                 are_roles_overdue = true;

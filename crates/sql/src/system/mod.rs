@@ -33,7 +33,6 @@ mod old_views;
 mod pg_catalog;
 mod roles;
 mod sessions;
-mod sure_columns;
 mod vacant;
 mod view_queries;
 
