@@ -23,12 +23,12 @@ pub(super) static FUNCTIONS: &[Function] = &[
     }),
     stable("current_database", Text, |a| text(a.context.database_name())),
     stable("current_catalog", Text, |a| text(a.context.database_name())),
-    stable("current_user", Text, |a| text(a.context.user.current_name())),
-    stable("session_user", Text, |a| text(&*a.context.user.name)),
-    stable("user", Text, |a| text(a.context.user.current_name())),
+    stable("current_user", Text, |a| text(a.context.session.user.current_name())),
+    stable("session_user", Text, |a| text(&*a.context.session.user.name)),
+    stable("user", Text, |a| text(a.context.session.user.current_name())),
     stable("pg_is_in_recovery", Bool, is_in_recovery),
-    stable("current_role", Text, |a| text(a.context.user.current_name())),
-    stable("pg_backend_pid", Int4, |a| Ok(Value::Int(a.context.activity.pid.into()))),
+    stable("current_role", Text, |a| text(a.context.session.user.current_name())),
+    stable("pg_backend_pid", Int4, |a| Ok(Value::Int(a.context.session.activity.pid.into()))),
     Function { arguments: &[Int4], ..volatile("pg_cancel_backend", Bool, |a| signal(a, |it| it.interrupt.raise())) },
     Function { arguments: &[Int4], ..volatile("pg_terminate_backend", Bool, |a| signal(a, Activity::end)) },
     volatile("pg_current_wal_lsn", Text, primary_position),
@@ -48,11 +48,11 @@ pub(super) static FUNCTIONS: &[Function] = &[
 
 /// `pg_dump` leaves out a standby's unlogged tables in silence. Of any other server it asks for their rows, and so fails.
 fn is_in_recovery(a: Arguments<'_>) -> SqlResult<Value> {
-    let is_dump = matches!(&*a.context.activity.doing.lock().application, "pg_dump" | "pg_dumpall");
-    Ok(Value::Bool(a.context.database.is_replica() && !is_dump))
+    let is_dump = matches!(&*a.context.session.activity.doing.lock().application, "pg_dump" | "pg_dumpall");
+    Ok(Value::Bool(a.context.runtime.database.is_replica() && !is_dump))
 }
 
-/// Raises a [denial that was put off](crate::scalar::Denial). It takes the message, and whether the source would deny too.
+/// Raises a [denial that was put off](crate::Denial). It takes the message, and whether the source would deny too.
 fn deny(a: Arguments<'_>) -> SqlResult<Value> {
     let state = if a.values[1] == Value::Bool(true) {
         SqlState::INSUFFICIENT_PRIVILEGE
