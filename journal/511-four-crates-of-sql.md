@@ -42,3 +42,8 @@ has its own overrides there. `sql` passes the lower crates' modules on, so that 
 
 The small functions that run for each row and now cross a crate's edge are marked `#[inline]`: `Expr::holds`, `OwnedScope::get`, `footprint` and `Frame::spend`.
 They were chosen by reading. Short queries have not been timed since.
+
+## `translate`'s cycle
+
+The test's first catch was `balances`, which made a ring of seven files in `translate` one of eight. The whole ring hung on one edge: `catalog` took the enum
+`Filling` from `copies`, which sends rows through the sequencer. With `Filling` in a file of its own, the crate has no cycle.

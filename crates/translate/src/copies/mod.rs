@@ -11,25 +11,18 @@
 
 mod all;
 mod counts;
+mod filling;
 mod ranged;
 
 pub use counts::Counts;
+pub use filling::Filling;
 use freshet_types::wire::Cursor;
 use freshet_types::{Change, Op, Run, TableId, Xid, copy};
 pub use ranged::{Extent, Lack, Measure, RangedCopy};
-use serde::{Deserialize, Serialize};
 
 use crate::pgoutput::Oid;
 use crate::sequencer::{Sequencer, pack};
 use crate::transaction::{TableEvent, Transaction};
-
-/// The copy that fills a table's present id.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Filling {
-    /// Only the session that has taken the snapshot can finish it.
-    AtOneSnapshot,
-    InRanges(Box<RangedCopy>),
-}
 
 /// The transaction that carries one piece's rows. It begins with the first of them.
 pub struct CopiedRows {
