@@ -33,7 +33,7 @@ arena, as a small replica does. Its cost in speed has not been timed. Turning of
 | Longer limits | Simple | Every run is laxer, on an idle machine too |
 | Give up only when nothing has moved | Exact | Each wait needs its own measure of progress, and a loop of reconnections moves |
 | A clock that tests advance | Exact | It does not reach PostgreSQL's timers, and about 320 constants would have to be judged |
-| **Fair time** | One file. Unchanged while each thread has a core | Laxer on a crowded machine, by up to four times |
+| **Fair time** | One file. Unchanged while each thread has a core | Laxer on a crowded machine, by up to two times: four let the product’s own timers pass for what a test awaits |
 
 [Fair time](../tools/e2e/tests/e2e/harness/patience.rs) divides the clock's time by the load for each core. `wait_for`, `sql` and `promptly` count it. `within` stays on the clock,
 for open bugs alone: a longer limit there could let a fallback end the hang, and fail the marker.
@@ -54,5 +54,5 @@ for open bugs alone: a longer limit there could let a fallback end the hang, and
 - The nearest to their budgets, of 84 tests of memory on the shipped build of `794afb5a`: `budgets::a_replica_fits_beside_open_cursors_on_a_join` (143 to 153 MB of 160, in seven runs),
   `statement_memory::planning_a_long_union_fits` (141 to 145 of 160) and `crowds::twelve_hundred_writes_that_wait…` (215 to 234 of 256).
 - `takeover::so_it_does_rather_than_empty_a_stream…` failed once with `pgoutput`. Its decoder restarts with 100 kB of retention. The replica called while that was opening, was refused,
-  and came back over 2 s later, when the log had been trimmed. It then also warned, falsely, of lost commits. The quiet lane only narrows that race. The set-up should keep the source away until the replica follows.
+  and came back over 2 s later, when the log had been trimmed. It then also warned, falsely, of lost commits. The test now holds its writers until the replica follows. The false warning has no test.
 - The markers of races have no pause points.
