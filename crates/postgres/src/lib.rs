@@ -23,6 +23,7 @@
 //! The state machine from messages to records does no I/O, and is [a crate of its own](freshet_translate).
 
 mod catalog;
+mod checkpoints;
 mod connection;
 mod copy;
 mod history;

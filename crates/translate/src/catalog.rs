@@ -62,6 +62,11 @@ pub struct Catalog {
     /// A physical slot waits for nobody, so of earlier transactions than this it may have only the end.
     #[serde(default)]
     pub first_whole_xid: Option<u64>,
+    /// The position from which the tables have been taken from the WAL alone, by one session after another. It names
+    /// the [checkpoints](crate::following::CatalogCheckpoint) that fit them. It is left out while `None`, so that
+    /// earlier releases' patches find the bytes that they were made for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows_wal_since: Option<Lsn>,
 }
 
 /// A copy of all tables that is under way.

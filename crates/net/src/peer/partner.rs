@@ -17,6 +17,10 @@ pub enum PartnerRequest {
     Follow {
         after: Tip,
     },
+    /// Its checkpoint of the source's catalog, and each later one. The asker has the pieces with these names.
+    Checkpoints {
+        held: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,4 +31,8 @@ pub enum PartnerReply {
     Start { oldest: RecoveryPoint, catalog_at: Lsn, catalog: Bytes },
     /// The first bytes of a catalog that one message cannot hold. `Start` follows the last of these, with the rest.
     CatalogPiece(Bytes),
+    /// A piece of the checkpoint whose head is to follow.
+    CheckpointPiece(Bytes),
+    /// Where a checkpoint stands, and the names of its pieces.
+    CheckpointHead(Bytes),
 }

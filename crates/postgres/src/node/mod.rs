@@ -29,6 +29,7 @@ mod released;
 mod rivals;
 mod saved_catalog;
 mod serving;
+mod shared_checkpoints;
 mod takeover;
 mod verify;
 mod vouching;
@@ -58,6 +59,7 @@ use released::Released;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
+use crate::checkpoints::{self, Checkpoints, Reach};
 use crate::connection::hosts::choose_host;
 use crate::session::{self, Phase, Prospect, SessionStatus, Shown};
 use crate::slot::ownership::Witness;
@@ -134,8 +136,10 @@ pub fn start_decoder(
     peers: Box<dyn Listener>,
 ) -> Decoder {
     let budget = Budget::new(options.memory_bytes, Spill::new(env, options.data.join(SPILL_FILE)));
+    let checkpoints = Checkpoints::open(env, options.data.join(checkpoints::DIRECTORY));
     let node = Node {
-        status: SessionStatus::new(budget, KeptNames::open(env, options.data.join(role_names::FILE))).into(),
+        status: SessionStatus::new(budget, KeptNames::open(env, options.data.join(role_names::FILE)), checkpoints)
+            .into(),
         shell: Shell::new(env, options),
         source,
         decoders,
@@ -379,11 +383,13 @@ impl Node {
         self.are_spools_ours.store(false, Relaxed);
         let request = if end == Lsn::MAX { PartnerRequest::Follow { after } } else { PartnerRequest::Fetch { after } };
         (*self.followed.lock(), *self.gate.lock()) = (Some(address.clone()), ReleaseGate::default());
+        let fetching_checkpoints = self.fetch_checkpoints(&address, files.stream.database());
         let ended = tokio::select! {
             never = self.rehearse(files.stream.database()) => match never {},
             never = self.hear_withdrawals(&address) => match never {},
             ended = self.follow(files, &address, Request::Partner(request), end) => ended,
         };
+        drop(fetching_checkpoints);
         *self.followed.lock() = None;
         if matches!(ended, Err(Broken::TooOld(_))) && files.is_usable() && self.go_on_from_replicas(files).await? {
             return Ok(());
@@ -428,6 +434,10 @@ impl Node {
         }
         drop(followed);
         self.note_front_end(files);
+        if let Some(SourcePosition { passed, .. }) = files.source_position.filter(|_| files.is_usable()) {
+            let reach = Reach { follows_wal_since: files.catalog.1.follows_wal_since, passed };
+            self.status.checkpoints.note_reach(&self.shell.env, reach);
+        }
         *self.timeline.lock() = files.source_position.map(|position| position.timeline);
         self.synced.send_replace(end);
     }

@@ -87,6 +87,7 @@ impl Node {
                 let catalog = catalog_patch::pack_whole(&catalog).into();
                 return StreamStart { point, catalog_at, catalog }.send(link).await;
             }
+            PartnerRequest::Checkpoints { held } => return self.send_checkpoints(held, link).await,
             PartnerRequest::Fetch { after } => return self.send_synced(after, link).await,
             PartnerRequest::Follow { after } => {
                 let stream = self.shell.stream()?;

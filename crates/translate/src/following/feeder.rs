@@ -2,30 +2,33 @@
 //!
 //! ```text
 //! Joining ─ the catalog has been read ─→ Checking ─ every table is as the poller has it ─→ Feeding
+//! a checkpoint ─→ CatchingUp ─ the rows have come to the stream's last commit ───────────────↗
 //! ```
 //!
-//! Until it is feeding, the poller feeds the tables and this only keeps up. So a session never waits
+//! While it is joining or checking, the poller feeds the tables and this only keeps up. So a session never waits
 //! for it, and a follower that has gone wrong by then is found out before it has said anything.
 
 use std::collections::BTreeSet;
 use std::mem::{replace, take};
+use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_pgwal::record::File;
-use freshet_types::Lsn;
 use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
 use freshet_types::rights::RightsChange;
+use freshet_types::{CommitRecord, Lsn};
 
 use super::follower::Follower;
-use super::transactions::{CatalogReading, Committed};
+use super::place::CheckpointPlace;
+use super::transactions::{CatalogReading, Committed, OpenView};
 use crate::catalog::Catalog;
 use crate::catalog_change::{Object, OverridesChange, RowsAfter};
 use crate::interruption::{Interruption, Result};
 use crate::judge::{Expressions, Judge, Judging, RightsWatch, TextKey, namesakes};
 use crate::pgoutput::{Oid, SourceXid};
-use crate::schema::TableSchema;
-use crate::system_catalog::SystemTable;
+use crate::schema::{ColumnNumber, TableSchema};
 use crate::system_catalog::rows::PgPublication;
+use crate::system_catalog::{SystemTable, View};
 
 /// Checking this many takes some milliseconds, for which the stream stands still.
 const TABLES_AT_ONCE: usize = 256;
@@ -34,6 +37,8 @@ const READINGS_TO_AGREE: u64 = 3;
 
 pub struct Feeder {
     pub follower: Follower,
+    /// The end of the last record that the follower has had. Cursors that are further back give it none.
+    pub(crate) read_through: Lsn,
     stage: Stage,
     rights: RightsWatch,
     /// The texts that must be learned before any table is judged.
@@ -48,6 +53,14 @@ enum Stage {
         /// A table that has differed, and the number of the poller's reading at which it first did.
         differing: Option<(Oid, u64)>,
     },
+    /// The tables have every commit that comes meanwhile, from an earlier session.
+    CatchingUp {
+        judge: Judge,
+        /// The checkpoint's last record, until the WAL has proved to have that.
+        awaited: Option<CommitRecord>,
+        /// The relations that those commits bear on.
+        affected: BTreeSet<Oid>,
+    },
     Feeding(Judge),
 }
 
@@ -59,7 +72,70 @@ pub(crate) struct Migration {
 
 impl Feeder {
     pub fn new(follower: Follower) -> Feeder {
-        Feeder { follower, stage: Stage::Joining, rights: RightsWatch::default(), wanted_texts: Vec::new() }
+        let (rights, wanted_texts) = Default::default();
+        Feeder { follower, read_through: Lsn::ZERO, stage: Stage::Joining, rights, wanted_texts }
+    }
+
+    /// A feeder whose follower comes from a checkpoint. `judge` needs no precedent but that of the `known` tables.
+    pub(super) fn catching_up(
+        follower: Follower,
+        place: &CheckpointPlace,
+        mut judge: Judge,
+        wanted_texts: Vec<TextKey>,
+        known: &Catalog,
+    ) -> Feeder {
+        known.tables.iter().for_each(|(&oid, table)| judge.remember(oid, Some(&table.schema)));
+        judge.all(follower.view());
+        let stage = Stage::CatchingUp { judge, awaited: place.commit(), affected: BTreeSet::new() };
+        Feeder { read_through: place.end, stage, wanted_texts, ..Feeder::new(follower) }
+    }
+
+    /// Where the WAL must be read from, for a feeder that comes from a checkpoint.
+    pub(crate) fn needed_from(&self) -> Lsn {
+        match self.stage {
+            Stage::CatchingUp { awaited: Some(commit), .. } => commit.start,
+            _ => self.read_through,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_catching_up(&self) -> bool {
+        matches!(self.stage, Stage::CatchingUp { .. })
+    }
+
+    /// Takes the end of each record, and the record if it is a commit. Fails if the checkpoint is of another history.
+    #[inline]
+    pub(crate) fn check_history(&mut self, end: Lsn, commit: Option<CommitRecord>) -> Result<()> {
+        if let Stage::CatchingUp { awaited, .. } = &mut self.stage
+            && awaited.take_if(|awaited| awaited.start < end).is_some_and(|awaited| commit != Some(awaited))
+        {
+            return Err(Interruption::Reconnect("its checkpoint is of WAL that the source no longer has".into()));
+        }
+        Ok(())
+    }
+
+    /// Begins to feed, if the checkpoint's history has been proved. The follower must have had the
+    /// stream's last commit, and no later one that has changed the catalog.
+    pub(crate) fn finish_catching_up(&mut self) -> Result<bool> {
+        if !matches!(self.stage, Stage::CatchingUp { awaited: None, .. }) {
+            return Ok(false);
+        }
+        let Stage::CatchingUp { judge, affected, .. } = replace(&mut self.stage, Stage::Joining) else {
+            unreachable!("it was matched above");
+        };
+        self.stage = Stage::Feeding(judge);
+        // Replicas have these already.
+        self.first_rights();
+        self.prepare_to_judge(&affected).map(|()| true)
+    }
+
+    /// The judge, if the tables come from the WAL.
+    #[inline]
+    pub(crate) fn judge(&self) -> Option<&Judge> {
+        match &self.stage {
+            Stage::CatchingUp { judge, .. } | Stage::Feeding(judge) => Some(judge),
+            Stage::Joining | Stage::Checking { .. } => None,
+        }
     }
 
     /// Takes the one reading of the catalog. `judge` needs no precedent but that of the `known` tables.
@@ -78,7 +154,8 @@ impl Feeder {
 
     /// Takes the answer to [`Feeder::wanted_texts`]. An object that it lacks has been dropped since, and gets no text.
     pub fn learn_texts(&mut self, texts: Vec<(TextKey, Expressions)>) {
-        if let Stage::Checking { judge, .. } | Stage::Feeding(judge) = &mut self.stage {
+        if let Stage::Checking { judge, .. } | Stage::CatchingUp { judge, .. } | Stage::Feeding(judge) = &mut self.stage
+        {
             let none = take(&mut self.wanted_texts).into_iter().map(|key| (key, Expressions::default()));
             none.chain(texts).for_each(|(key, expressions)| judge.learn(key, expressions));
         }
@@ -131,15 +208,15 @@ impl Feeder {
         Ok(())
     }
 
-    /// `None` if the transaction has left the catalogs alone, or if the poller still feeds the tables.
+    /// `None` if the transaction has left the catalogs alone, or if the tables do not take it from here.
     #[inline]
     pub(crate) fn commit(&mut self, xid: SourceXid, known: &Catalog) -> Result<Option<Migration>> {
         let Some(committed) = self.follower.commit(xid) else { return Ok(None) };
         let (view, touched) = (self.follower.view(), &committed.touched);
         let judge = match &mut self.stage {
             Stage::Joining => return Ok(None),
-            Stage::Checking { judge, unchecked, .. } => {
-                unchecked.extend(judge.affected(view, touched));
+            Stage::Checking { judge, unchecked: noted, .. } | Stage::CatchingUp { judge, affected: noted, .. } => {
+                noted.extend(judge.affected(view, touched));
                 return Ok(None);
             }
             Stage::Feeding(judge) => judge,
@@ -153,11 +230,27 @@ impl Feeder {
         }
         committed.lapsed_files.iter().for_each(|&(table, file)| judge.note_lapse(table, file));
         let affected = judge.affected(view, touched);
-        if !affected.is_empty() {
-            let mut judging = judge.at(view);
-            self.wanted_texts = affected.iter().flat_map(|&oid| judging.wanted_texts(oid)).collect();
-        }
+        self.prepare_to_judge(&affected)?;
         Ok(Some(Migration { committed, affected }))
+    }
+
+    /// Notes the texts that these relations need. Fails if one needs a default that a checkpoint has left out.
+    fn prepare_to_judge(&mut self, relations: &BTreeSet<Oid>) -> Result<()> {
+        let (Stage::Feeding(judge), false) = (&self.stage, relations.is_empty()) else { return Ok(()) };
+        let mut judging = judge.at(self.follower.view());
+        for &oid in relations {
+            self.wanted_texts.extend(judging.wanted_texts(oid));
+            let withheld = self.follower.withheld_defaults(oid);
+            let is_shown = |table: &TableSchema, number| table.column(number).is_some_and(|it| !it.is_excluded);
+            if !withheld.is_empty()
+                && judging
+                    .table(oid)
+                    .is_some_and(|table| withheld.iter().any(|&it| is_shown(&table, it as ColumnNumber)))
+            {
+                return Err(Interruption::Reconnect("a column with a default is no longer kept off".into()));
+            }
+        }
+        Ok(())
     }
 
     /// How the objects differ after the last commit from the `known` tables, and from these overrides.
@@ -198,26 +291,31 @@ impl Feeder {
         objects
     }
 
-    /// A chosen table, as an open transaction sees it that has changed the catalog.
-    pub(crate) fn table_seen_by(&self, top: SourceXid, table: Oid) -> Option<TableSchema> {
-        let (Stage::Feeding(judge), (_, view)) = (&self.stage, self.follower.view_of(top)?) else { return None };
-        judge.at(view).table(table)
+    /// The catalog as the open transaction `top` saw it when it logged a record. The follower may be further on.
+    #[inline]
+    pub(crate) fn seen_by(&mut self, top: SourceXid, record: Range<Lsn>) -> (&Feeder, OpenView<'_>) {
+        let earlier = (record.end < self.read_through).then_some(record.start);
+        earlier.inspect(|&to| self.follower.rewind(top, to));
+        (self, self.follower.seen_by(top, earlier))
     }
 
-    /// Whether anything is kept off the replicas, by the committed catalog or by an open transaction's.
-    pub(crate) fn keeps_anything_off(&self, top: SourceXid) -> bool {
-        let Stage::Feeding(judge) = &self.stage else { return true };
-        let open = self.follower.view_of(top).map(|(_, view)| view);
+    /// A chosen table, in the view of an open transaction.
+    pub(crate) fn table_seen_in(&self, view: View, table: Oid) -> Option<TableSchema> {
+        self.judge()?.at(view).table(table)
+    }
+
+    /// Whether anything is kept off the replicas, by the committed catalog or in an open transaction's view.
+    pub(crate) fn keeps_anything_off(&self, open: Option<View>) -> bool {
+        let Some(judge) = self.judge() else { return true };
         open.into_iter().chain([self.follower.view()]).any(|view| judge.at(view).may_have_private_rows())
     }
 
-    /// The chosen table whose rows an open transaction puts in this file, as that transaction sees it.
+    /// The chosen table whose rows an open transaction puts in this file, in that transaction's view.
     /// During a rewrite, the schema still names the table's old file.
-    pub(crate) fn table_in_file(&self, top: SourceXid, file: File) -> Option<TableSchema> {
-        let (Stage::Feeding(judge), (_, view)) = (&self.stage, self.follower.view_of(top)?) else { return None };
+    pub(crate) fn table_in_file(&self, view: View, file: File) -> Option<TableSchema> {
         let tablespace = if file.tablespace == self.follower.default_tablespace() { 0 } else { file.tablespace };
         let class = view.relations_in_file(file.number).into_iter().find(|it| it.reltablespace == tablespace)?;
-        judge.at(view).table(if class.relrewrite == 0 { class.oid } else { class.relrewrite })
+        self.table_seen_in(view, if class.relrewrite == 0 { class.oid } else { class.relrewrite })
     }
 }
 

@@ -8,24 +8,28 @@
 //!
 //! After an error the follower is lost, and must be given no further record.
 
+use std::collections::BTreeSet;
+
 use freshet_pgwal::event::{Event, Tid};
 use freshet_pgwal::record::{File, Record};
 use freshet_pgwal::redo::{HeapChange, tuples_of};
 use freshet_pgwal::tuple::Tuple;
 use freshet_types::{Lsn, Malformed};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
-use super::layout::{CatalogFiles, CatalogLayout, Contents, TupleReader};
-use super::transactions::{CatalogReading, Committed, Transactions};
-use super::tuples::{KeptTuple, Tuples};
+use super::layout::{CatalogFiles, CatalogLayout, ColumnTuples, Contents, TupleReader};
+use super::subtransactions::Subtransactions;
+use super::transactions::{CatalogReading, Committed, OpenView, Transactions};
+use super::tuples::{KeptTuple, Tuples, TuplesCopy};
 use crate::budget::Budget;
 use crate::characters::Encoding;
 use crate::interruption::{Interruption, Result};
 use crate::pgoutput::{Oid, SourceXid};
 use crate::schema::FileId;
 use crate::snapshot::SourceSnapshot;
-use crate::system_catalog::rows::PgClass;
-use crate::system_catalog::{Row, SystemTable, View};
+use crate::system_catalog::rows::{PgAttribute, PgClass};
+use crate::system_catalog::{MissingValue, Row, SystemCatalog, SystemTable, View};
 
 /// Open transactions' changes may take two shares of the budget, or this. 5,000 new tables take about 4 MB.
 const PENDING_BYTES_MIN: usize = 8 << 20;
@@ -33,18 +37,56 @@ const PENDING_BYTES_MIN: usize = 8 << 20;
 const RECORDS_UNWEIGHED_MAX: u32 = 256;
 
 pub struct Follower {
-    files: CatalogFiles,
+    state: FollowerState,
     readers: FxHashMap<SystemTable, TupleReader>,
     tuples: Tuples,
-    transactions: Transactions,
-    prepared: FxHashSet<SourceXid>,
-    /// Earlier records are passed over.
-    redo_point: Lsn,
-    default_tablespace: Oid,
+    inherited: Subtransactions,
     pending_bytes_max: usize,
     records_unweighed: u32,
     /// By the last record.
     moved: Option<Move>,
+}
+
+/// What a follower knows beside the committed rows and the tuples.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct FollowerState {
+    /// As of the follower's start. Records before its redo point are passed over.
+    layout: CatalogLayout,
+    files: CatalogFiles,
+    transactions: Transactions,
+    prepared: FxHashSet<SourceXid>,
+    /// That of the server's last checkpoint.
+    last_redo_point: Lsn,
+    /// The columns whose stored defaults a checkpoint has left out, each as its relation and its number.
+    withheld: BTreeSet<(Oid, i16)>,
+    /// Only in a checkpoint: each open subtransaction, with its transaction.
+    subtransactions: Vec<(SourceXid, SourceXid)>,
+}
+
+/// A follower as it was at one moment. It shares the follower's memory.
+#[derive(Clone)]
+pub(super) struct FollowerCopy {
+    pub state: FollowerState,
+    pub rows: SystemCatalog,
+    pub tuples: TuplesCopy,
+    pub columns: ColumnTuples,
+}
+
+impl FollowerState {
+    /// Leaves out the stored default of each column that is not shown, here and among the committed `rows`.
+    pub fn withhold_defaults(&mut self, rows: &mut SystemCatalog, is_shown: impl Fn(&PgAttribute) -> bool) {
+        let mut withhold = |row: &mut Row| {
+            let Row::PgAttribute(column) = row else { return false };
+            let is_withheld = column.attmissingval != MissingValue::None && !is_shown(column);
+            if is_withheld {
+                column.attmissingval = MissingValue::None;
+                self.withheld.insert((column.attrelid, column.attnum));
+            }
+            is_withheld
+        };
+        rows.edit_columns(&mut withhold);
+        self.transactions.edit_columns(&mut withhold);
+    }
 }
 
 /// The two files of a relation that `SET TABLESPACE` has moved.
@@ -62,55 +104,134 @@ struct Versions {
 impl Follower {
     /// It must be given every record from the layout's redo point on, and at some time [a reading](Follower::learn).
     pub fn new(layout: &CatalogLayout, encoding: &Encoding, budget: &Budget) -> Follower {
-        Follower {
+        let state = FollowerState {
+            layout: layout.clone(),
             files: CatalogFiles::new(layout),
-            readers: TupleReader::all(layout, encoding),
-            tuples: Tuples::new(budget.share_bytes / 2, budget.spill.clone()),
-            transactions: Transactions::new(layout.next_xid as SourceXid),
+            transactions: Transactions::new(layout.next_xid as SourceXid, logs_bytes_max(budget)),
             prepared: FxHashSet::default(),
-            redo_point: Lsn(layout.redo.unwrap_or(0)),
-            default_tablespace: layout.tablespace,
+            last_redo_point: Lsn::ZERO,
+            withheld: BTreeSet::new(),
+            subtransactions: Vec::new(),
+        };
+        Follower::assemble(state, Tuples::within(budget), encoding, budget)
+    }
+
+    /// The follower that has been [copied](Follower::copy). It must be given every record from there on.
+    pub(super) fn restore(
+        state: FollowerState,
+        rows: SystemCatalog,
+        tuples: Tuples,
+        encoding: &Encoding,
+        budget: &Budget,
+    ) -> Follower {
+        let transactions = state.transactions.restore(rows, logs_bytes_max(budget));
+        Follower::assemble(FollowerState { transactions, ..state }, tuples, encoding, budget)
+    }
+
+    fn assemble(mut state: FollowerState, tuples: Tuples, encoding: &Encoding, budget: &Budget) -> Follower {
+        let mut inherited = Subtransactions::default();
+        std::mem::take(&mut state.subtransactions).into_iter().for_each(|(subxid, top)| inherited.add(subxid, top));
+        Follower {
+            readers: TupleReader::all(&state.layout, encoding),
+            state,
+            tuples,
+            inherited,
             pending_bytes_max: PENDING_BYTES_MIN.max(2 * budget.share_bytes),
             records_unweighed: 0,
             moved: None,
         }
     }
 
+    /// A copy for a checkpoint. `subtransactions` are the open ones that the cursor knows, each with
+    /// its transaction. `None` unless the rows are exact, and each long value has come to its row.
+    pub(super) fn copy(&self, subtransactions: impl Iterator<Item = (SourceXid, SourceXid)>) -> Option<FollowerCopy> {
+        let (transactions, rows) = self.state.transactions.copy()?;
+        let FollowerState { layout, files, prepared, last_redo_point, withheld, .. } = &self.state;
+        let state = FollowerState {
+            layout: layout.clone(),
+            files: files.clone(),
+            transactions,
+            prepared: prepared.clone(),
+            last_redo_point: *last_redo_point,
+            withheld: withheld.clone(),
+            subtransactions: self.inherited.iter().chain(subtransactions).collect(),
+        };
+        let columns =
+            ColumnTuples { files: files.clone(), reader: self.readers.get(&SystemTable::PgAttribute).cloned() };
+        Some(FollowerCopy { state, rows, tuples: self.tuples.copy(), columns })
+    }
+
+    /// For each open transaction: the catalog as it sees it, and the columns that it has written with a stored default.
+    pub(super) fn uncommitted_defaults(&self) -> impl Iterator<Item = (View<'_>, Vec<(Oid, i16)>)> {
+        self.state.transactions.uncommitted_defaults()
+    }
+
+    /// The numbers of a relation's committed columns whose stored defaults are not known, because a checkpoint left them out.
+    pub(super) fn withheld_defaults(&self, relation: Oid) -> Vec<i16> {
+        if self.state.withheld.range((relation, i16::MIN)..=(relation, i16::MAX)).next().is_none() {
+            return Vec::new();
+        }
+        let is_lacking = |it: &&PgAttribute| {
+            it.atthasmissing
+                && it.attmissingval == MissingValue::None
+                && self.state.withheld.contains(&(relation, it.attnum))
+        };
+        self.view().of::<PgAttribute>(relation).iter().filter(is_lacking).map(|column| column.attnum).collect()
+    }
+
+    /// Takes the first record of a subtransaction, if the cursor will not remember that.
+    pub(crate) fn note_subtransaction(&mut self, subxid: SourceXid, top: SourceXid) {
+        self.inherited.add(subxid, top);
+    }
+
+    /// Takes some of the subtransactions that a commit names. Fails if one has been taken for a transaction, as
+    /// below `wal_level = logical`, where no record says whose a subtransaction is.
+    pub(crate) fn check_subtransactions(&self, subxids: &[SourceXid]) -> Result<()> {
+        match subxids.iter().any(|&subxid| self.state.transactions.is_open(subxid)) {
+            true => Err(Interruption::Reconnect("a savepoint of an unknown transaction has changed it".into())),
+            false => Ok(()),
+        }
+    }
+
     /// Where its records must begin.
     pub fn redo_point(&self) -> Lsn {
-        self.redo_point
+        Lsn(self.state.layout.redo.unwrap_or(0))
     }
 
     /// Takes the one reading of the catalog, at whatever place in the WAL.
     pub fn learn(&mut self, reading: CatalogReading) {
-        self.transactions.learn(reading);
+        self.state.transactions.learn(reading);
     }
 
     /// Promises that the reading will be from after this snapshot, which frees memory.
     pub fn expect_reading_after(&mut self, snapshot: &SourceSnapshot) {
-        self.transactions.expect_reading_after(snapshot);
+        self.state.transactions.expect_reading_after(snapshot);
     }
 
     pub(super) fn default_tablespace(&self) -> Oid {
-        self.default_tablespace
+        self.state.layout.tablespace
     }
 
     /// The committed catalog, which may be empty or ahead of the WAL.
-    pub(super) fn view(&self) -> View<'_> {
-        self.transactions.view()
+    pub(crate) fn view(&self) -> View<'_> {
+        self.state.transactions.view()
     }
 
     /// The committed catalog, if it is known exactly at `end`. That is the end of the last record.
     pub fn view_at(&mut self, end: Lsn) -> Option<View<'_>> {
-        self.transactions.pass(end);
-        self.transactions.is_exact().then(|| self.transactions.view())
+        self.state.transactions.pass(end);
+        self.state.transactions.is_exact().then(|| self.state.transactions.view())
     }
 
-    /// The catalog as an open transaction sees it, and a number that changes whenever that may.
-    /// `None` if the transaction has changed no row that is kept.
+    /// The catalog as an open transaction sees it, or as it saw it at an `earlier` record.
     #[inline]
-    pub fn view_of(&self, top: SourceXid) -> Option<(u64, View<'_>)> {
-        Some((self.transactions.version_of(top)?, self.transactions.view_of(top)?))
+    pub(super) fn seen_by(&self, top: SourceXid, earlier: Option<Lsn>) -> OpenView<'_> {
+        self.state.transactions.seen_by(top, earlier)
+    }
+
+    /// Prepares [`Follower::seen_by`] for an earlier record.
+    pub(super) fn rewind(&mut self, top: SourceXid, to: Lsn) {
+        self.state.transactions.rewind(top, to);
     }
 
     /// Whether a column's stored default is known only as a text that is no longer right.
@@ -118,34 +239,40 @@ impl Follower {
         !self.view().with_outdated_defaults().is_empty()
     }
 
-    /// Whether [`Follower::view_of`] is `Some` for any transaction.
+    /// Whether any open transaction has changed a row that is kept.
     pub fn has_open_changes(&self) -> bool {
-        self.transactions.has_open_changes()
+        self.state.transactions.has_open_changes()
     }
 
     /// Takes the next record. `top` finds the top-level transaction of the one that wrote it. If the record
     /// ends a transaction, that must be told too.
     #[inline]
     pub fn read(&mut self, record: &Record, top: impl FnOnce() -> Result<SourceXid>) -> Result<()> {
-        self.transactions.pass(record.start);
-        if record.start < self.redo_point {
+        self.state.transactions.pass(record.start);
+        if record.start < self.redo_point() {
             return Ok(());
         }
-        if self.transactions.may_lack_old_ones() {
+        if self.state.transactions.may_lack_old_ones() {
             self.watch_old_transactions(record)?;
         }
         if let Some(file) = record.file() {
-            let Some(contents) = self.files.contents(file) else { return Ok(()) };
-            return self.read_catalog_record(record, file, contents, top()?);
+            let Some(contents) = self.state.files.contents(file) else { return Ok(()) };
+            return self.read_catalog_record(
+                record,
+                file,
+                contents,
+                self.inherited.top_of(record.xid).map_or_else(top, Ok)?,
+            );
         }
         if let Some(redo_point) = record.redo_point() {
-            self.tuples.forget_before(redo_point);
+            // A standby that is promoted logs images against its last restart point, which may be the checkpoint before.
+            self.tuples.forget_before(std::mem::replace(&mut self.state.last_redo_point, redo_point));
         }
         // The layout has the outcome of any earlier rewrite, and the pages of a file between two may not be known.
         if let Some(map) = record.relation_map()?
-            && !self.transactions.is_in_reading(top()?)
+            && !self.state.transactions.is_in_reading(top()?)
         {
-            map.files.into_iter().for_each(|(oid, number)| self.files.note_mapping(map.database, oid, number));
+            map.files.into_iter().for_each(|(oid, number)| self.state.files.note_mapping(map.database, oid, number));
         }
         Ok(())
     }
@@ -154,11 +281,11 @@ impl Follower {
     /// and their commit records say whether they have.
     fn watch_old_transactions(&mut self, record: &Record) -> Result<()> {
         match record.file().is_none().then(|| Event::of(record)) {
-            Some(Ok(Some(Event::Commit(it)))) => self.transactions.note_end(it.xid, it.may_have_changed_roles()),
-            Some(Ok(Some(Event::Abort(it)))) => self.transactions.note_end(it.xid, false),
+            Some(Ok(Some(Event::Commit(it)))) => self.state.transactions.note_end(it.xid, it.may_have_changed_roles()),
+            Some(Ok(Some(Event::Abort(it)))) => self.state.transactions.note_end(it.xid, false),
             _ => {}
         }
-        match self.transactions.has_missed_a_change() {
+        match self.state.transactions.has_missed_a_change() {
             true => Err(Interruption::Reconnect("an old transaction of another database has changed roles".into())),
             false => Ok(()),
         }
@@ -171,40 +298,45 @@ impl Follower {
     }
 
     fn file_of(&self, class: &PgClass) -> FileId {
-        (if class.reltablespace == 0 { self.default_tablespace } else { class.reltablespace }, class.relfilenode)
+        (if class.reltablespace == 0 { self.default_tablespace() } else { class.reltablespace }, class.relfilenode)
     }
 
     /// `None` if the transaction has left the catalogs alone, or there is no reading yet.
     #[inline]
     pub fn commit(&mut self, xid: SourceXid) -> Option<Committed> {
-        self.prepared.remove(&xid);
-        self.transactions.commit(xid)
+        self.state.prepared.remove(&xid);
+        self.inherited.end(xid);
+        self.state.transactions.commit(xid)
     }
 
     /// Takes some of the transactions and subtransactions that an abort names.
     pub fn abort(&mut self, xids: &[SourceXid]) {
-        xids.iter().for_each(|xid| _ = self.prepared.remove(xid));
-        self.transactions.abort(xids);
+        for xid in xids {
+            self.state.prepared.remove(xid);
+            self.inherited.end(*xid);
+        }
+        self.state.transactions.abort(xids);
     }
 
     /// Takes the files that a commit or an abort drops. Their numbers may be used again.
     pub fn drop_files(&mut self, files: impl Iterator<Item = File>) {
-        files.filter(|&file| self.files.remove(file)).for_each(|file| self.tuples.forget_file(file));
+        files.filter(|&file| self.state.files.remove(file)).for_each(|file| self.tuples.forget_file(file));
     }
 
     /// The transaction will outlive a restart of the server.
     pub fn prepare(&mut self, xid: SourceXid) {
-        self.prepared.insert(xid);
+        self.state.prepared.insert(xid);
     }
 
     /// The server has restarted.
     pub fn abort_unprepared(&mut self) {
-        self.transactions.abort_all(|xid| !self.prepared.contains(&xid));
+        self.state.transactions.abort_all(|xid| !self.state.prepared.contains(&xid));
+        self.inherited.end_all(|xid| !self.state.prepared.contains(&xid));
     }
 
     fn read_catalog_record(&mut self, record: &Record, file: File, contents: Contents, top: SourceXid) -> Result<()> {
         let change = HeapChange::of(record)?;
-        let is_wanted = !self.transactions.is_in_reading(top);
+        let is_wanted = !self.state.transactions.is_in_reading(top);
         match (contents, change) {
             (Contents::Rows(table), change) => {
                 self.take_images(record, file, table)?;
@@ -218,21 +350,21 @@ impl Follower {
                 for (place, chunk) in chunks {
                     let in_image = || tuples_of(&image).ok()?.into_iter().find(|it| it.offset == place.offset);
                     let chunk = chunk.or_else(|| Some(in_image()?.tuple)).ok_or_else(missing_tuple)?;
-                    self.transactions.writes(top).chunks.add(chunk);
+                    self.state.transactions.writes(top).chunks.add(chunk);
                 }
             }
             (Contents::Definitions, Some(_)) if is_wanted => {
-                let writes = self.transactions.writes(top);
+                let writes = self.state.transactions.writes(top);
                 writes.may_change_overrides = true;
                 writes.chunks.clear();
             }
             (Contents::LargeObjects, Some(HeapChange::Insert(_))) if is_wanted => {
-                self.transactions.writes(top).makes_large_object = true;
+                self.state.transactions.writes(top).makes_large_object = true;
             }
             _ => {}
         }
         self.records_unweighed = (self.records_unweighed + 1) % RECORDS_UNWEIGHED_MAX;
-        if self.records_unweighed == 0 && self.transactions.pending_bytes() > self.pending_bytes_max {
+        if self.records_unweighed == 0 && self.state.transactions.pending_bytes() > self.pending_bytes_max {
             return Err(Interruption::Reconnect("open migrations have changed more than fits in --memory".into()));
         }
         Ok(())
@@ -298,12 +430,12 @@ impl Follower {
         by @ (top, _): (SourceXid, SourceXid),
         versions: Versions,
     ) -> Result<()> {
-        let chunks = std::mem::take(&mut self.transactions.writes(top).chunks);
+        let chunks = std::mem::take(&mut self.state.transactions.writes(top).chunks);
         let read =
             |kept: &KeptTuple, earlier| self.readers[&table].read(kept.xmin, Tuple(&kept.bytes), &chunks, earlier);
         let mut new = versions.new.as_ref().map(|kept| read(kept, None)).transpose()?;
         if let Some(Row::PgClass(class)) = new.as_ref().map(|new| &new.row) {
-            self.files.note_class(class);
+            self.state.files.note_class(class);
         }
         let old = versions.old.map(|kept| read(&kept, None)).transpose()?.map(|old| old.row);
         if let (Some(Row::PgClass(old)), Some(Row::PgClass(new))) = (&old, new.as_ref().map(|new| &new.row))
@@ -317,12 +449,16 @@ impl Follower {
             && new.as_ref().is_some_and(|new| new.lacks_value && new.row.is_kept())
         {
             const LACKING: Malformed = Malformed("a long value of a catalog row is not known");
-            let (view, old) = self.transactions.view_of(top).zip(old.as_ref()).ok_or(LACKING)?;
+            let (view, old) = self.state.transactions.view_of(top).zip(old.as_ref()).ok_or(LACKING)?;
             earlier = view.row(old.key());
             new = Some(read(kept, earlier.as_ref())?);
         }
-        Ok(self.transactions.write(by, old.as_ref(), new.as_ref().map(|new| &new.row))?)
+        Ok(self.state.transactions.write(by, old.as_ref(), new.as_ref().map(|new| &new.row))?)
     }
+}
+
+fn logs_bytes_max(budget: &Budget) -> usize {
+    budget.share_bytes / 2
 }
 
 fn missing_tuple() -> Interruption {

@@ -7,12 +7,12 @@ use freshet_pgwal::toast;
 use freshet_pgwal::tuple::{Shape, Stored, Tuple};
 use freshet_types::Malformed;
 use rustc_hash::FxHashMap;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::characters::Encoding;
 use crate::pgoutput::{Oid, SourceXid};
-use crate::system_catalog::rows::PgClass;
-use crate::system_catalog::{Cell, Row, SystemTable};
+use crate::system_catalog::rows::{PgAttribute, PgClass};
+use crate::system_catalog::{Cell, MissingValue, Row, SystemTable};
 use crate::wal::chunks::Chunks;
 
 const GLOBAL_TABLESPACE: Oid = 1664;
@@ -25,7 +25,7 @@ const PG_TS_CONFIG_MAP: Oid = 3603;
 const PG_LARGEOBJECT_METADATA: Oid = 2995;
 
 /// What must be known of a server to follow its catalogs. [`CatalogLayout::query`] answers with one.
-#[derive(Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct CatalogLayout {
     /// The redo point of the last checkpoint. `None` without `full_page_writes`.
     pub redo: Option<u64>,
@@ -37,7 +37,7 @@ pub struct CatalogLayout {
     pub next_xid: u64,
 }
 
-#[derive(PartialEq, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Relation {
     oid: Oid,
     is_shared: bool,
@@ -46,7 +46,7 @@ struct Relation {
     columns: Vec<Column>,
 }
 
-#[derive(PartialEq, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Column {
     name: String,
     shape: Shape,
@@ -68,7 +68,7 @@ impl CatalogLayout {
 }
 
 /// What a followed file holds.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Contents {
     Rows(SystemTable),
     /// The long values of a catalog.
@@ -79,6 +79,7 @@ pub(super) enum Contents {
 }
 
 /// The files of the followed catalogs. During a rewrite, a catalog has two.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct CatalogFiles {
     /// By oid: what the relation holds, and any one of its files.
     relations: FxHashMap<Oid, (Contents, File)>,
@@ -141,6 +142,7 @@ fn system_table(oid: Oid) -> Option<SystemTable> {
 }
 
 /// Reads the tuples of one catalog.
+#[derive(Clone)]
 pub(super) struct TupleReader {
     table: SystemTable,
     /// The stored columns up to the last that is wanted, each with its place among the wanted ones.
@@ -197,10 +199,10 @@ impl TupleReader {
         Ok(ReadRow { row: Row::read(self.table, &cells, earlier, &self.encoding)?, lacks_value })
     }
 
-    /// How many of a tuple's last bytes must not be kept. In `pg_authid` the password follows the
-    /// columns that are wanted.
+    /// How many of a tuple's last bytes must not be kept. The columns that are wanted are followed
+    /// by the password in `pg_authid`, and in `pg_attrdef` by a default that may be an excluded column's.
     pub fn secret_bytes(&self, tuple: Tuple) -> Result<usize, Malformed> {
-        if self.table != SystemTable::PgAuthid {
+        if !matches!(self.table, SystemTable::PgAuthid | SystemTable::PgAttrdef) {
             return Ok(0);
         }
         let mut values = tuple.values()?;
@@ -208,5 +210,28 @@ impl TupleReader {
             values.next(shape)?;
         }
         Ok(values.unread().len())
+    }
+}
+
+/// Finds the stored defaults among kept tuples.
+#[derive(Clone)]
+pub(super) struct ColumnTuples {
+    pub files: CatalogFiles,
+    /// That of `pg_attribute`.
+    pub reader: Option<TupleReader>,
+}
+
+impl ColumnTuples {
+    /// Whether a tuple of this file may have the stored default of a column for which `is_meant` holds.
+    pub fn has_default(&self, file: File, tuple: &[u8], is_meant: impl Fn(&PgAttribute) -> bool) -> bool {
+        if self.files.contents(file) != Some(Contents::Rows(SystemTable::PgAttribute)) {
+            return false;
+        }
+        match self.reader.as_ref().map(|reader| reader.read(0, Tuple(tuple), &Chunks::default(), None)) {
+            Some(Ok(ReadRow { row: Row::PgAttribute(it), .. })) => {
+                it.attmissingval != MissingValue::None && is_meant(&it)
+            }
+            _ => true,
+        }
     }
 }

@@ -6,6 +6,7 @@
 //! Invariant: this errs only toward waiting. What a view or a function has once used is never forgotten.
 
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
 use crate::pgoutput::Oid;
 use crate::system_catalog::rows::FIRST_UNPINNED_OID;
@@ -24,7 +25,7 @@ pub const USED_BY_VIEWS: &str = "SELECT coalesce(json_agg(oid::int8), '[]') FROM
     UNION SELECT oid FROM pg_class WHERE relkind = 'c'
 ) AS used (oid)";
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Meanings {
     used_by_views: FxHashSet<Oid>,
 }

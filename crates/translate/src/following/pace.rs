@@ -13,11 +13,15 @@ use freshet_types::{CommitRecord, Lsn};
 
 use super::feeder::{Feeder, Migration};
 use super::unseen::Unseen;
+use crate::judge::namesakes;
 use crate::pgoutput::SourceXid;
+use crate::system_catalog::View;
 use crate::{Awaited, CatalogChange, Object, OverridesChange, OverridesReading, Place, Readings, Translator};
 
 /// Beyond this many, a reading takes the place of the last, and its stretch is the longer for it.
 const READINGS_QUEUED_MAX: usize = 256;
+/// In a session that goes on from a checkpoint, the number of all that earlier sessions have changed.
+const INHERITED: u64 = 1;
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -35,7 +39,11 @@ impl Pace {
         if !self.is_following {
             return;
         }
-        for mut reading in newer.of_overrides.drain(..) {
+        for mut reading in std::mem::take(&mut newer.of_overrides) {
+            // The last session may have ended before it came to a reading that a commit had waited for.
+            if reading.stretch.since.number < INHERITED {
+                newer.push_stretch(reading.stretch.clone());
+            }
             if self.readings.len() == READINGS_QUEUED_MAX {
                 reading.overrides = reading.overrides.or(self.readings.pop_back().and_then(|last| last.overrides));
             }
@@ -49,6 +57,42 @@ impl Translator {
     /// Whether the catalog comes from the WAL, and no longer from the poller.
     pub fn is_following_catalog(&self) -> bool {
         self.pace.is_following
+    }
+
+    /// Whether the catalog comes from the WAL, and any query from now on sees what earlier sessions have changed of it.
+    pub fn has_caught_up_with_catalog(&self) -> bool {
+        self.pace.is_following && self.pace.unseen.changes_seen() > INHERITED
+    }
+
+    /// Begins a session that goes on from a checkpoint. Its first reading must be one of the overrides.
+    pub(crate) fn follow_from_checkpoint(&mut self) {
+        self.pace.is_following = true;
+        self.pace.unseen.number_from(INHERITED);
+    }
+
+    /// Notes that the next session must read the catalog with SQL, because this one cannot follow it further.
+    pub fn void_checkpoints(&mut self) {
+        if self.log.catalog().follows_wal_since.is_some() {
+            self.log.catalog_mut().follows_wal_since = None;
+        }
+    }
+
+    /// The catalog's rows have caught up with the stream, and are as `view` shows them. Ends any change
+    /// of the overrides that the last session left unfinished, and has the mirror read again.
+    pub(crate) fn take_up_earlier_changes(&mut self, view: View) {
+        let (after_reading, known) = (self.pace.unseen.number_all(), &self.log.catalog().overrides);
+        let mut change =
+            CatalogChange { place: Place::InTransaction { after_reading }, objects: vec![Object::Unnamed] };
+        if known.may_lack_tables {
+            // They are those from before that change together with those from after it.
+            let mut last = Overrides::clone(known);
+            namesakes::find_all(&mut last, view, "");
+            last.relations.extend(known.relations.get(&(LARGE_OBJECTS.0.into(), LARGE_OBJECTS.1.into())).cloned());
+            let until = self.pace.readings.front().map_or(Lsn::ZERO, |first| first.stretch.until);
+            change.place = Place::Between { after_reading, until, landmark: None };
+            change.objects.push(Object::Overrides(OverridesChange::to(last).into()));
+        }
+        self.tables.apply(&mut self.log, change);
     }
 
     /// Brings the tables to where they stand before this commit, and returns what it changes of them.

@@ -8,13 +8,16 @@
 //!
 //! The cost is one entry for each such file, and nothing for a transaction that has none.
 
+use serde::{Deserialize, Serialize};
+
 use crate::pgoutput::{Oid, SourceXid};
 use crate::system_catalog::rows::{PgClass, PgIndex};
 use crate::system_catalog::{Row, View};
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Switches(Vec<LapsedFile>);
 
+#[derive(Clone, Serialize, Deserialize)]
 struct LapsedFile {
     /// The subtransaction that has made the file lapse.
     writer: SourceXid,

@@ -5,9 +5,12 @@
 
 use freshet_types::{Lsn, Malformed};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::meanings::Meanings;
 use super::switches::Switches;
+use super::write_log::{Past, Step, WriteLog};
+use crate::budget::Scales;
 use crate::pgoutput::{Oid, SourceXid};
 use crate::snapshot::{SourceSnapshot, precedes};
 use crate::system_catalog::rows::{PgClass, PgNamespace};
@@ -38,8 +41,23 @@ pub struct Committed {
     pub makes_large_object: bool,
 }
 
+/// The catalog as an open transaction saw it at one record.
+#[derive(Clone, Copy)]
+pub(crate) enum OpenView<'a> {
+    /// The transaction had changed no row that is kept.
+    Committed,
+    /// The number differs whenever the view may.
+    Own(u64, View<'a>),
+    /// Its [log](super::write_log) does not reach back so far.
+    Forgotten,
+}
+
+/// A checkpoint has all but the rows, which it stores apart. Its stage is always exact.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Transactions {
+    #[serde(skip)]
     stage: Stage,
+    #[serde(skip)]
     catalog: SystemCatalog,
     /// By the id of the top-level transaction.
     open: FxHashMap<SourceXid, Writes>,
@@ -52,29 +70,33 @@ pub(super) struct Transactions {
     old_changes_of_roles: Vec<SourceXid>,
     /// Counts writes, rollbacks and commits.
     version: u64,
+    /// The start of the record that is being read.
+    now: Lsn,
+    /// What the open transactions' logs may take together.
+    logs_bytes_max: usize,
+    #[serde(skip)]
+    log_scales: Scales,
 }
 
+#[derive(Default)]
 enum Stage {
     /// There is no reading yet. It will have every transaction before `first`, and may lack `committed`.
-    Unread {
-        first: SourceXid,
-        committed: Vec<(SourceXid, Overlay)>,
-    },
+    Unread { first: SourceXid, committed: Vec<(SourceXid, Overlay)> },
     /// The reading may have commits that are yet to come in the WAL.
-    Ahead {
-        snapshot: SourceSnapshot,
-        until: Lsn,
-    },
+    Ahead { snapshot: SourceSnapshot, until: Lsn },
+    #[default]
     Exact,
 }
 
 /// Of one transaction.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Writes {
     overlay: Overlay,
+    log: WriteLog,
     /// Of its last write or rollback.
     version: u64,
     /// The long values that it has logged since its last row.
+    #[serde(skip)]
     pub chunks: Chunks,
     drops_domains_check: bool,
     switches: Switches,
@@ -82,8 +104,33 @@ pub(super) struct Writes {
     pub makes_large_object: bool,
 }
 
+/// A clone lacks the chunks.
+impl Clone for Writes {
+    fn clone(&self) -> Writes {
+        let (overlay, log, switches) = (self.overlay.clone(), self.log.clone(), self.switches.clone());
+        Writes { overlay, log, switches, chunks: Chunks::default(), ..*self }
+    }
+}
+
+/// A clone has what a checkpoint has.
+impl Clone for Transactions {
+    fn clone(&self) -> Transactions {
+        Transactions {
+            stage: Stage::Exact,
+            catalog: SystemCatalog::default(),
+            open: self.open.clone(),
+            tops: self.tops.clone(),
+            meanings: self.meanings.clone(),
+            unawaited: self.unawaited.clone(),
+            old_changes_of_roles: self.old_changes_of_roles.clone(),
+            log_scales: Scales::default(),
+            ..*self
+        }
+    }
+}
+
 impl Transactions {
-    pub fn new(first: SourceXid) -> Transactions {
+    pub fn new(first: SourceXid, logs_bytes_max: usize) -> Transactions {
         let (catalog, open, tops, meanings) = Default::default();
         Transactions {
             stage: Stage::Unread { first, committed: Vec::new() },
@@ -94,7 +141,37 @@ impl Transactions {
             unawaited: Vec::new(),
             old_changes_of_roles: Vec::new(),
             version: 0,
+            now: Lsn::ZERO,
+            logs_bytes_max,
+            log_scales: Scales::default(),
         }
+    }
+
+    /// What a checkpoint has of these, and the committed rows. `None` unless those are exact, and each
+    /// long value has come to its row.
+    pub fn copy(&self) -> Option<(Transactions, SystemCatalog)> {
+        let is_between_rows = self.open.values().all(|writes| writes.chunks.is_empty());
+        (self.is_exact() && is_between_rows).then(|| (self.clone(), self.catalog.clone()))
+    }
+
+    /// Puts together again what [`Transactions::copy`] has given.
+    pub fn restore(self, catalog: SystemCatalog, logs_bytes_max: usize) -> Transactions {
+        Transactions { catalog, logs_bytes_max, ..self }
+    }
+
+    /// Lets `edit` change every uncommitted version of a column's row. It says whether it has.
+    pub fn edit_columns(&mut self, edit: &mut impl FnMut(&mut Row) -> bool) {
+        for Writes { overlay, log, .. } in self.open.values_mut() {
+            overlay.edit_columns(edit);
+            log.edit_columns(edit);
+        }
+    }
+
+    /// For each open transaction: the catalog as it sees it, and the columns that it has written with a stored default.
+    pub fn uncommitted_defaults(&self) -> impl Iterator<Item = (View<'_>, Vec<(Oid, i16)>)> {
+        let each =
+            self.open.values().map(|it| (self.catalog.view_with(&it.overlay), it.overlay.columns_with_defaults()));
+        each.filter(|(_, columns)| !columns.is_empty())
     }
 
     /// Forgets the commits that a reading from after this snapshot is sure to have.
@@ -145,6 +222,7 @@ impl Transactions {
     /// The WAL has been read up to here.
     #[inline]
     pub fn pass(&mut self, lsn: Lsn) {
+        self.now = lsn;
         if matches!(self.stage, Stage::Ahead { until, .. } if until <= lsn) {
             self.stage = Stage::Exact;
         }
@@ -173,10 +251,33 @@ impl Transactions {
         Some(view).filter(|_| !matches!(self.stage, Stage::Unread { .. }))
     }
 
-    /// Differs after each write or rollback of the transaction. `None` until it has changed a row.
+    /// Prepares [`Transactions::seen_by`] for a record that lies before the last one.
+    pub fn rewind(&mut self, top: SourceXid, to: Lsn) {
+        self.open.get_mut(&top).into_iter().for_each(|writes| writes.log.rewind(to));
+    }
+
+    /// What a transaction sees now, or saw at the `earlier` place to which it has been rewound.
+    ///
+    /// Others' commits since that place show too. Its locks have kept those from the tables that it had written.
     #[inline]
-    pub fn version_of(&self, top: SourceXid) -> Option<u64> {
-        self.open.get(&top).map(|writes| writes.version).filter(|&version| version != 0)
+    pub fn seen_by(&self, top: SourceXid, earlier: Option<Lsn>) -> OpenView<'_> {
+        let Some(Writes { overlay, log, version, .. }) = self.open.get(&top).filter(|it| it.version != 0) else {
+            return OpenView::Committed;
+        };
+        match earlier.map_or(Past::Present, |at| log.past(at)) {
+            Past::Untouched => OpenView::Committed,
+            Past::Present => OpenView::Own(*version, self.catalog.view_with(overlay)),
+            Past::Earlier { steps_since, overlay } => {
+                // No present version is so high.
+                OpenView::Own(1 << 63 | version << 24 | steps_since as u64, self.catalog.view_with(overlay))
+            }
+            Past::Forgotten => OpenView::Forgotten,
+        }
+    }
+
+    /// Whether this is taken for an open transaction that has written to a catalog.
+    pub fn is_open(&self, xid: SourceXid) -> bool {
+        self.open.contains_key(&xid)
     }
 
     pub fn has_open_changes(&self) -> bool {
@@ -230,6 +331,12 @@ impl Transactions {
         if let Some(new) = new {
             writes.switches.note(writer, old, new, self.catalog.view_with(&writes.overlay));
         }
+        let grown_bytes = writes.log.push(self.now, &Step::Write { writer, old: old.map(Row::key), new });
+        let weights = self.open.iter().map(|(&top, writes)| (writes.log.bytes(), top));
+        for top in self.log_scales.heaviest(grown_bytes, self.logs_bytes_max, weights) {
+            let Writes { overlay, log, .. } = self.writes(top);
+            log.fold(overlay);
+        }
         Ok(())
     }
 
@@ -238,16 +345,17 @@ impl Transactions {
         if self.open.is_empty() && self.tops.is_empty() {
             return;
         }
-        let mut top = None;
+        let (mut top, mut writers) = (None, Vec::new());
         for xid in xids {
             self.open.remove(xid);
-            top = self.tops.remove(xid).or(top);
+            top = self.tops.remove(xid).inspect(|_| writers.push(*xid)).or(top);
         }
         if let Some(writes) = top.and_then(|top| self.open.get_mut(&top)) {
             self.version += 1;
             writes.version = self.version;
             writes.overlay.roll_back(xids.iter().copied());
             writes.switches.roll_back(xids);
+            writes.log.push(self.now, &Step::RollBack(writers));
         }
     }
 

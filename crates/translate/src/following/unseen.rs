@@ -66,6 +66,13 @@ impl Unseen {
         self.next_number - 1
     }
 
+    /// Takes all the commits so far for one change of the catalog, and returns its number.
+    pub fn number_all(&mut self) -> u64 {
+        let number = self.number_change();
+        self.commits.iter_mut().for_each(|commit| commit.number = Some(number));
+        number
+    }
+
     /// The number of the first change that may not show yet, if there is one.
     pub fn first_change(&self) -> Option<u64> {
         self.commits.iter().find_map(|commit| commit.number)

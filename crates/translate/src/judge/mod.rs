@@ -13,6 +13,7 @@
 
 mod bounds;
 mod choice;
+mod digest;
 mod grants;
 mod kept_off;
 mod lapses;
@@ -35,6 +36,7 @@ pub use lapses::FormerKey;
 use rights::Rights;
 pub use rules::{Rules, ServerFacts};
 use rustc_hash::FxHashMap;
+pub(crate) use texts::Texts;
 pub use texts::{Expressions, TextKey, TextKind};
 use typing::Typing;
 
@@ -160,7 +162,8 @@ impl Judging<'_> {
         self.keeps_anything_off() || self.judge.rules.choices.heeds_row_security && self.view.has_row_security()
     }
 
-    fn keeps_anything_off(&self) -> bool {
+    /// Whether the operator keeps any table or column off the replicas.
+    pub(crate) fn keeps_anything_off(&self) -> bool {
         let Rules { choices, excluded, excluded_columns, .. } = &self.judge.rules;
         choices.publication.is_some()
             || !excluded.is_empty()

@@ -4,10 +4,10 @@
 //! An expression is never altered, but only replaced by one with another oid. Its columns come as
 //! numbers. So its text is fetched once, and stays right through every rename of those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Judge, Judging};
 use crate::pgoutput::Oid;
@@ -15,8 +15,11 @@ use crate::schema::ColumnNumber;
 use crate::system_catalog::rows::{PgAttrdef, PgAttribute, PgIndex, PgPartitionedTable};
 use crate::system_catalog::{Touched, View};
 
+/// All that the server has printed for a judge.
+pub(crate) type Texts = BTreeMap<TextKey, Expressions>;
+
 /// Names the expressions of one object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TextKey {
     pub table: Oid,
     pub kind: TextKind,
@@ -25,7 +28,7 @@ pub struct TextKey {
 }
 
 /// What has expressions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TextKind {
     GeneratedColumn,
     Index,
@@ -33,7 +36,7 @@ pub enum TextKind {
 }
 
 /// What the server has printed of one object. A text is `None` if it is absent or cannot be had.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Expressions {
     /// Those of a key have commas between them.
@@ -45,7 +48,7 @@ pub struct Expressions {
     names_objects: bool,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub(super) enum Token {
     Column(i16),
@@ -53,6 +56,11 @@ pub(super) enum Token {
 }
 
 impl Judge {
+    /// The texts that have been learned, and are still right.
+    pub(crate) fn texts(&self) -> &Texts {
+        &self.texts
+    }
+
     /// Takes the server's answer for one of the [wanted texts](Judging::wanted_texts).
     pub fn learn(&mut self, key: TextKey, mut expressions: Expressions) {
         for tokens in [&mut expressions.values, &mut expressions.predicate].into_iter().flatten() {

@@ -24,9 +24,9 @@ use std::mem::take;
 pub use declare::SystemColumn;
 pub use field::{Cell, ColumnList, Function, IsSet, MissingValue, Readers, SortOrder, Users};
 pub use overlay::Overlay;
-use packed_map::{Key, PackedMap};
+use packed_map::{Key, PackedMap, Piece};
 use printed_defaults::Reprinting;
-use rows::{PgClass, PgNamespace, PgType};
+use rows::{PgAttribute, PgClass, PgNamespace, PgType};
 pub use rows::{Row, RowKey, SystemRow, SystemTable};
 use serde::{Deserialize, Serialize};
 pub use touched::Touched;
@@ -103,6 +103,28 @@ impl SystemCatalog {
         }
         self.entries.edit(edits);
         touched
+    }
+
+    /// Gives `take` all rows, in pieces that stay the same unless their own rows change.
+    pub(crate) fn each_piece<E>(&self, take: impl FnMut(Piece) -> Result<(), E>) -> Result<(), E> {
+        self.entries.each_piece(take)
+    }
+
+    /// Takes in one of the pieces that another catalog has [given](SystemCatalog::each_piece).
+    pub(crate) fn add_piece(&mut self, piece: Piece) {
+        self.entries.add_piece(piece);
+    }
+
+    /// Lets `edit` change the row of every column. It says whether it has.
+    pub(crate) fn edit_columns(&mut self, edit: &mut impl FnMut(&mut Row) -> bool) {
+        let mut edits = BTreeMap::new();
+        self.view().for_each(|column: PgAttribute| {
+            let mut row = Row::PgAttribute(column);
+            if edit(&mut row) {
+                replace(&mut edits, self.view().row(row.key()).as_ref(), Some(&row));
+            }
+        });
+        self.entries.edit(edits);
     }
 
     /// Whether the object that a row is a part of is kept. `last` is the answer for the row before.

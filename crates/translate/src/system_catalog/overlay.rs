@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::declare::{pack, unpack};
 use super::keys;
 use super::packed_map::{Key, PackedMap};
-use super::rows::{Row, RowKey};
-use crate::pgoutput::SourceXid;
+use super::rows::{PgAttribute, Row, RowKey, SystemTable};
+use crate::pgoutput::{Oid, SourceXid};
 
 /// Rows that have been written or deleted, and are not yet [committed](super::SystemCatalog::commit).
 /// It is as compact as the catalog itself.
@@ -82,6 +82,32 @@ impl Overlay {
             if versions.extract_if(.., |version| !self.writers.contains(&version.writer)).count() > 0 {
                 edits.insert(key, (!versions.is_empty()).then(|| pack(&versions)));
             }
+        });
+        self.entries.edit(edits);
+    }
+
+    /// The columns that have been written with a stored default, each as its relation and its number.
+    pub(crate) fn columns_with_defaults(&self) -> Vec<(Oid, i16)> {
+        let mut found = Vec::new();
+        self.scan(keys::of_owners(SystemTable::PgAttribute, 0..=Oid::MAX), |_, row| {
+            let column = row.map(|row| unpack::<PgAttribute>(&row)).filter(|column| column.atthasmissing);
+            found.extend(column.map(|column| (column.attrelid, column.attnum)));
+        });
+        found
+    }
+
+    /// Lets `edit` change every version of a column's row, but not what that mentions. It says whether it has.
+    pub(crate) fn edit_columns(&mut self, edit: &mut impl FnMut(&mut Row) -> bool) {
+        let mut edits = BTreeMap::new();
+        self.entries.scan(keys::of_owners(SystemTable::PgAttribute, 0..=Oid::MAX), |key, bytes| {
+            let (mut versions, mut is_edited): (Vec<Version>, _) = (unpack(bytes), false);
+            for packed in versions.iter_mut().filter_map(|version| version.row.as_mut()) {
+                let mut row = Row::unpack(SystemTable::PgAttribute, packed);
+                if edit(&mut row) {
+                    (*packed, is_edited) = (row.pack(), true);
+                }
+            }
+            edits.extend(is_edited.then(|| (key, Some(pack(&versions)))));
         });
         self.entries.edit(edits);
     }

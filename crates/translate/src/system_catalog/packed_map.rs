@@ -9,6 +9,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A page is split when it has grown to twice this, before compression.
 const PAGE_BYTES: usize = 2 << 10;
@@ -17,9 +19,15 @@ const PAGE_OVERHEAD_BYTES: usize = 128;
 /// So much of a key tells its catalog and its object.
 const OBJECT_BYTES: usize = 5;
 const ZSTD_LEVEL: i32 = 1;
+/// A piece has this many pages on average, and at most so many bytes and one page.
+const PIECE_PAGES: u64 = 256;
+const PIECE_BYTES_MAX: usize = 2 << 20;
 
 /// Keys compare as their bytes do.
 pub(super) type Key = [u8; 13];
+
+/// Some neighbouring pages as they are stored, each after its first key.
+pub(crate) type Piece = Vec<(Key, ByteBuf)>;
 
 /// Clones share their pages.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -42,6 +50,28 @@ impl PackedMap {
             let page = decompress(page);
             let from_start = entries(&page).skip_while(|(key, _)| key < keys.start());
             from_start.take_while(|(key, _)| key <= keys.end()).for_each(|(key, value)| visit(key, value));
+        }
+    }
+
+    /// Gives `take` all pages, in pieces. The keys say where a piece ends, so an edit changes no other piece.
+    pub fn each_piece<E>(&self, mut take: impl FnMut(Piece) -> Result<(), E>) -> Result<(), E> {
+        let (mut piece, mut bytes) = (Piece::new(), 0);
+        for (key, page) in &self.pages {
+            piece.push((*key, page.to_vec().into()));
+            bytes += page.len();
+            if xxh3_64(key).is_multiple_of(PIECE_PAGES) || bytes > PIECE_BYTES_MAX {
+                take(std::mem::take(&mut piece))?;
+                bytes = 0;
+            }
+        }
+        take(piece)
+    }
+
+    /// Takes in one of the pieces that another map has [given](PackedMap::each_piece).
+    pub fn add_piece(&mut self, piece: Piece) {
+        for (first, page) in piece {
+            self.bytes += page.len() + PAGE_OVERHEAD_BYTES;
+            self.pages.insert(first, page.into_vec().into());
         }
     }
 

@@ -14,11 +14,12 @@ use super::new_files::{OpenCatalog, Sight};
 use super::open::{Open, OpenTransactions};
 use super::rows::RowReaders;
 use super::subxids::Subxids;
-use crate::following::{Feeder, Migration};
+use crate::following::{CatalogCheckpoint, Feeder, Migration, OpenView, Proof};
 use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::schema::{FileId, TableSchema};
 use crate::snapshot::later;
+use crate::system_catalog::View;
 use crate::tables::table_mut;
 use crate::{Interruption, Result};
 use crate::{Rows, Sequencer, SourceSnapshot, Translator, failover};
@@ -28,7 +29,7 @@ const FIRST_OWN_FILE: u32 = 16384;
 
 pub(super) struct Cursor {
     pub open: OpenTransactions,
-    /// At most one cursor has it, and gives it every record.
+    /// At most one cursor has it at a time, and gives it each record that it has not had.
     pub feeder: Option<Box<Feeder>>,
     /// Why the feeder has been given up before it began to feed.
     pub failure_to_join: Option<Interruption>,
@@ -37,6 +38,13 @@ pub(super) struct Cursor {
     /// The latest prepared transaction that may have been rolled back, and a place by which it was. Until
     /// a commit follows that, a restore can bring it back and lose nothing. So it counts as old.
     pub rolled_back: Option<(SourceXid, Lsn)>,
+    /// A checkpoint of the catalog is to be taken at the end of the next commit record.
+    pub wants_checkpoint: bool,
+    pub checkpoint: Option<Box<CatalogCheckpoint>>,
+    /// The last commit record that it has read, of any database.
+    latest_commit: CommitRecord,
+    /// The records up to here are read only for the feeder.
+    takes_from: Lsn,
     pages: Pages,
     database: Oid,
     scope: Scope,
@@ -112,6 +120,10 @@ impl Cursor {
             failure_to_join: None,
             bookmarker: None,
             rolled_back: None,
+            wants_checkpoint: false,
+            checkpoint: None,
+            latest_commit: CommitRecord::default(),
+            takes_from: from,
             pages,
             database,
             scope,
@@ -131,6 +143,44 @@ impl Cursor {
         self.commit_from(last_commit.end);
     }
 
+    /// Takes a feeder from a checkpoint, and goes back as far as that needs. Call this before any bytes are pushed.
+    pub fn restore(&mut self, format: WalFormat, feeder: Feeder) {
+        self.pages = Pages::new(format.version, format.segment_bytes, self.end().min(feeder.needed_from()));
+        self.feeder = Some(feeder.into());
+    }
+
+    /// Takes a checkpoint of the catalog where it stands, if that can be done. It must be between two records.
+    pub fn take_checkpoint(&mut self, proof: Proof, translator: &Translator) {
+        if let Some(feeder) =
+            self.feeder.as_ref().filter(|it| it.read_through == self.end() && self.committing.is_none())
+            && let Some(taken) =
+                CatalogCheckpoint::take(feeder, proof, self.open.subtransactions(), translator.log.catalog())
+        {
+            (self.checkpoint, self.wants_checkpoint) = (Some(taken.into()), false);
+        }
+    }
+
+    /// Sees to the feeder, once all that the last record has caused is done.
+    fn tend_feeder(&mut self, translator: &mut Translator) -> Result<()> {
+        let end = self.end();
+        if let Some(feeder) = self.feeder.as_mut().filter(|feeder| feeder.is_catching_up())
+            && end >= translator.log.source_position().last_commit.end
+            && feeder.finish_catching_up().map_err(|why| lose_catalog(why, translator))?
+        {
+            translator.take_up_earlier_changes(feeder.follower.view());
+        }
+        if self.wants_checkpoint && self.latest_commit.end == end {
+            let CommitRecord { start, time, .. } = self.latest_commit;
+            self.take_checkpoint(Proof::Commit { start, time }, translator);
+        }
+        Ok(())
+    }
+
+    /// Has it take every transaction from now on. None of those that it has left out may still be open.
+    pub fn take_all(&mut self) {
+        self.scope = Scope::All;
+    }
+
     pub fn commit_from(&mut self, lsn: Lsn) {
         self.commits_from = lsn;
     }
@@ -142,6 +192,12 @@ impl Cursor {
             self.open.discard(xid, translator);
         }
         self.past = Some(snapshot);
+    }
+
+    /// Whether any transaction of its scope may have been open for a primary's snapshot.
+    pub fn may_have_open(&self, snapshot: &SourceSnapshot, translator: &Translator) -> bool {
+        let Scope::Through(latest) = self.scope else { return true };
+        !translator.has_ended_by(snapshot, latest) || snapshot.running.iter().any(|&xid| self.takes(xid as SourceXid))
     }
 
     pub fn has_found_last_commit(&self) -> bool {
@@ -174,8 +230,8 @@ impl Cursor {
     /// The other has read up to the same place, for the transactions that this one has not.
     pub fn take_over(&mut self, other: Cursor, translator: &mut Translator) -> Result<()> {
         assert_eq!(self.end(), other.end(), "both cursors find the same records");
-        self.scope = Scope::All;
-        (self.feeder, self.failure_to_join) = (other.feeder, other.failure_to_join);
+        self.take_all();
+        (self.feeder, self.failure_to_join) = (other.feeder.or(self.feeder.take()), other.failure_to_join);
         self.open.take_over(other.open, |xid| other.scope.has(xid), translator)
     }
 
@@ -207,6 +263,7 @@ impl Cursor {
                 }
                 continue;
             }
+            self.tend_feeder(translator)?;
             if self.end() == limit {
                 return Ok(Stop::Limit);
             }
@@ -220,6 +277,7 @@ impl Cursor {
     }
 
     fn read_record(&mut self, translator: &mut Translator) -> Result<Option<Stop>> {
+        let is_only_for_feeder = self.end() < self.takes_from;
         let record = match self.pages.next_record() {
             Ok(Some(record)) => record,
             Ok(None) => {
@@ -230,6 +288,9 @@ impl Cursor {
                     self.listed.1.extend(subxids, &translator.budget.spill);
                 });
                 return Ok(Some(Stop::Bytes));
+            }
+            Err(error) if is_only_for_feeder => {
+                return Err(lose_catalog(Interruption::Reconnect(error.to_string()), translator));
             }
             Err(Error::Damaged(_)) if self.awaited.is_some() => {
                 return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
@@ -251,7 +312,8 @@ impl Cursor {
         if self.copied_at.take_if(|at| *at < record.end).is_some_and(|at| record.start < at) {
             return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
         }
-        if let Some(top_xid) = record.top_xid {
+        let is_taken = record.end > self.takes_from;
+        if let Some(top_xid) = record.top_xid.filter(|_| is_taken) {
             self.open.add_subtransaction(top_xid, record.xid, record.start);
             self.open.spill_subtransactions(&translator.budget);
             translator.note_subtransaction(top_xid, record.xid, record.start);
@@ -270,7 +332,7 @@ impl Cursor {
             }
             _ => false,
         };
-        if let Some(oids) = invalidated_by_command(&record, self.database) {
+        if let Some(oids) = invalidated_by_command(&record, self.database).filter(|_| is_taken) {
             self.open.note_invalidations(record.xid, record.start, oids, &translator.log)?;
         }
         let mut listed = Subxids::default();
@@ -278,20 +340,32 @@ impl Cursor {
             listed = Some(std::mem::take(&mut self.listed)).filter(|it| it.0 == record.start).unwrap_or_default().1;
             listed.extend(ending.subxids(), &translator.budget.spill);
         }
-        let mut migration = None;
+        let (mut migration, mut commit, mut is_others_commit) = (None, None, false);
+        if let Some(Event::Commit(ending)) = &event {
+            self.latest_commit = *commit.insert(commit_record(ending));
+            is_others_commit = is_new && !self.scope.has(ending.xid);
+        }
         if let Some(feeder) = &mut self.feeder {
-            match follow(feeder, &record, event.as_ref(), &listed, &self.open, translator) {
-                Ok(committed) => migration = committed,
-                Err(why) if feeder.is_feeding() => {
-                    return Err(Interruption::Reconnect(format!("its catalog must be read again: {why}")));
+            let followed = feeder.check_history(record.end, commit).and_then(|()| {
+                // The other cursor needs that transaction's view until it has come to this commit itself.
+                if record.end <= feeder.read_through || is_others_commit {
+                    return Ok(None);
                 }
+                if let Some(top) = record.top_xid.filter(|&top| !is_taken || self.open.has_taken(top, record.start)) {
+                    feeder.follower.note_subtransaction(record.xid, top);
+                }
+                follow(feeder, &record, event.as_ref(), &listed, &self.open, translator)
+            });
+            match followed {
+                Ok(committed) => migration = committed,
+                Err(why) if feeder.judge().is_some() => return Err(lose_catalog(why, translator)),
                 Err(why) => (self.feeder, self.failure_to_join) = (None, Some(why)),
             }
         }
         if let Some(moved) = self.feeder.as_mut().and_then(|feeder| feeder.follower.take_move()) {
             self.open.note_move(record.xid, moved)?;
         }
-        let Some(event) = event else { return Ok(None) };
+        let Some(event) = event.filter(|_| is_taken) else { return Ok(None) };
         if let Event::PagesWritten(file) = event
             && is_of_our_file
         {
@@ -300,9 +374,10 @@ impl Cursor {
             }
             // Such an image may name no transaction, and no rollback to a savepoint undoes it.
             if let Some((top, files)) = self.open.creator_of(file) {
-                let mut catalog = SeenBy::of(self.feeder.as_deref(), top);
+                let mut catalog = SeenBy::of(self.feeder.as_deref_mut(), top, &record);
+                let is_forgotten = catalog.as_ref().is_some_and(SeenBy::is_forgotten);
                 let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
-                if files.is_in_use(file, Sight { log: &mut translator.log, catalog }) {
+                if is_forgotten || files.is_in_use(file, Sight { log: &mut translator.log, catalog }) {
                     files.is_incomplete |= record.has_image_of_rows()?;
                 }
             }
@@ -314,7 +389,10 @@ impl Cursor {
                 let top = self.open.top_of(record.xid)?;
                 let is_past = self.past.as_ref().is_some_and(|snapshot| translator.has_ended_by(snapshot, top));
                 if record.xid != 0 && self.scope.has(top) && !is_past {
-                    let mut catalog = SeenBy::of(self.feeder.as_deref(), top);
+                    let mut catalog = SeenBy::of(self.feeder.as_deref_mut(), top, &record);
+                    if catalog.as_ref().is_some_and(SeenBy::is_forgotten) {
+                        self.open.lose_track_of_files(top, record.start);
+                    }
                     let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
                     self.open.add(top, record.xid, record.start, event, translator, catalog)?;
                 }
@@ -327,6 +405,10 @@ impl Cursor {
                 let transaction = self.open.commit(ending.xid, &listed)?;
                 let record = commit_record(&ending);
                 self.committing = Commit::of(transaction, &ending, record, self.database, migration, may_predate_slot);
+                if self.committing.is_some() && self.feeder.as_ref().is_some_and(|feeder| feeder.is_catching_up()) {
+                    let why = "a new commit lies before its checkpoint";
+                    return Err(lose_catalog(Interruption::Reconnect(why.into()), translator));
+                }
             }
             Event::Commit(ending) => {
                 // An earlier session may have passed it before it showed.
@@ -362,35 +444,51 @@ impl Cursor {
     }
 }
 
-/// The catalog as the open transaction `top` sees it.
+/// The catalog as an open transaction saw it when it logged one record.
 struct SeenBy<'a> {
     feeder: &'a Feeder,
-    top: SourceXid,
+    view: OpenView<'a>,
 }
 
-impl SeenBy<'_> {
+impl<'a> SeenBy<'a> {
     /// `None` while the catalog is polled.
-    fn of(feeder: Option<&Feeder>, top: SourceXid) -> Option<SeenBy<'_>> {
-        feeder.filter(|feeder| feeder.is_feeding()).map(|feeder| SeenBy { feeder, top })
+    #[inline]
+    fn of(feeder: Option<&'a mut Feeder>, top: SourceXid, record: &Record) -> Option<SeenBy<'a>> {
+        let (feeder, view) = feeder.filter(|feeder| feeder.judge().is_some())?.seen_by(top, record.start..record.end);
+        Some(SeenBy { feeder, view })
+    }
+
+    fn is_forgotten(&self) -> bool {
+        matches!(self.view, OpenView::Forgotten)
+    }
+
+    fn own_view(&self) -> Option<View<'a>> {
+        if let OpenView::Own(_, view) = self.view { Some(view) } else { None }
     }
 }
 
 impl OpenCatalog for SeenBy<'_> {
     fn version(&self) -> Option<u64> {
-        self.feeder.follower.view_of(self.top).map(|(version, _)| version)
+        if let OpenView::Own(version, _) = self.view { Some(version) } else { None }
     }
 
     fn table_in_file(&mut self, file: File, _: &Sequencer) -> Option<TableSchema> {
-        self.feeder.table_in_file(self.top, file)
+        self.feeder.table_in_file(self.own_view()?, file)
     }
 
     fn file_of(&self, table: Oid) -> Option<FileId> {
-        self.feeder.table_seen_by(self.top, table)?.place()
+        self.feeder.table_seen_in(self.own_view()?, table)?.place()
     }
 
     fn keeps_anything_off(&self) -> bool {
-        self.feeder.keeps_anything_off(self.top)
+        self.feeder.keeps_anything_off(self.own_view())
     }
+}
+
+/// Ends a session whose feeder cannot go on, so that the next one reads the catalog with SQL.
+fn lose_catalog(why: Interruption, translator: &mut Translator) -> Interruption {
+    translator.void_checkpoints();
+    Interruption::Reconnect(format!("its catalog must be read again: {why}"))
 }
 
 /// Gives the feeder a record. `listed` are the subtransactions that it ends.
@@ -403,10 +501,14 @@ fn follow(
     open: &OpenTransactions,
     translator: &Translator,
 ) -> Result<Option<Migration>> {
-    let follower = &mut feeder.follower;
+    feeder.read_through = record.end;
+    let (is_relied_on, follower) = (feeder.judge().is_some(), &mut feeder.follower);
     follower.read(record, || open.top_of(record.xid))?;
     match event {
         Some(Event::Commit(ending)) => {
+            if is_relied_on {
+                listed.each_piece(|subxids| follower.check_subtransactions(subxids))?;
+            }
             follower.drop_files(ending.dropped_files());
             let migration = feeder.commit(ending.xid, translator.log.catalog())?;
             if migration.is_some() && feeder.follower.has_outdated_defaults() {

@@ -4,7 +4,7 @@
 //! | Front end | Its sender gives | The catalog comes from |
 //! |---|---|---|
 //! | [`pgoutput`] | decoded changes | polling |
-//! | [`wal`] | the physical WAL | that WAL, once it has been read with SQL |
+//! | [`wal`] | the physical WAL | that WAL, from a checkpoint or from one reading with SQL |
 //!
 //! The [loop](super::streaming) that drives a feed is the same for both.
 
@@ -20,7 +20,7 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 
 use super::translation::Translation;
-use crate::catalog::poller::PollerConnection;
+use crate::catalog::poller::{CatalogPoller, PollerConnection};
 use crate::slot::Slot;
 use crate::walsender::Sender;
 use crate::{FrontEnd, Result};
@@ -46,7 +46,23 @@ pub(super) struct Opening<'a> {
     pub slot: Slot<'a>,
     /// How far the slot has been confirmed.
     pub confirmed: Lsn,
-    pub for_poller: PollerConnection,
+    /// One that has been opened beside a copy of all tables.
+    pub for_poller: Option<PollerConnection>,
+}
+
+impl Opening<'_> {
+    /// Takes the poller's first reading. Returns the poller, and the `lc_monetary` that it shares with the sender.
+    async fn start_poller<'a>(&mut self, to: &mut Translation<'a>) -> Result<(CatalogPoller<'a>, String)> {
+        to.translator.void_checkpoints();
+        let (source, known) = (&to.session.source, to.translator.log.catalog());
+        let connection = match self.for_poller.take() {
+            Some(connection) => connection,
+            None => PollerConnection::open(source, known.publication).await?,
+        };
+        let mut poller = CatalogPoller::start(source, connection, known, to.mailbox).await?;
+        let currency = poller.share_currency(&mut self.slot.connection).await?;
+        Ok((poller, currency))
+    }
 }
 
 /// A feed, and what must run beside it.
@@ -58,6 +74,8 @@ pub(super) struct Started<'a> {
     pub currency: String,
     /// Fills the mailbox with readings of the catalog. It must run in the feed's own task.
     pub reading_catalog: BoxFuture<'a, Result<Infallible>>,
+    /// Ends once the mirror may be read.
+    pub before_mirror: BoxFuture<'a, ()>,
 }
 
 /// Starts the source's front end.

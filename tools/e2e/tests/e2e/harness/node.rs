@@ -112,6 +112,13 @@ impl Node {
         }
     }
 
+    /// Kills a decoder and takes away any checkpoint of the source's catalog, so that it begins by polling that.
+    pub fn kill_and_lose_catalog(&mut self) {
+        self.kill();
+        fs::remove_dir_all(self.data.join("catalog-checkpoint"))
+            .unwrap_or_else(|it| assert_eq!(it.kind(), std::io::ErrorKind::NotFound));
+    }
+
     /// Kills the node and takes its disk away.
     pub fn wipe(&mut self) {
         self.kill();

@@ -1,4 +1,4 @@
-//! A decoder starts beside a transaction that is older than its knowledge of the catalog's pages.
+//! A decoder with no checkpoint of the catalog starts beside a transaction that is older than its knowledge of the catalog's pages.
 
 use super::promises::{WAL, log_in, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio};
@@ -25,6 +25,7 @@ async fn one_of_another_database_is_not_awaited_and_its_change_of_roles_arrives(
     let old = log_in(&trio.postgres, "freshet", "other").await;
     sql(&old, "BEGIN; SAVEPOINT s; REVOKE clerks FROM ann").await;
     trio.run("CHECKPOINT").await;
+    trio.decoder.kill_and_lose_catalog();
     trio.decoder.restart().await;
     wait_for_second_hand_over(&trio).await;
     let ann = trio.replica_as("ann").await;
@@ -39,6 +40,7 @@ async fn one_of_another_database_is_not_awaited_and_its_change_of_roles_arrives(
 async fn nor_is_one_that_idles_in_ours() {
     let mut trio = start().await;
     let _idle = trio.begin("SELECT pg_current_xact_id()").await;
+    trio.decoder.kill_and_lose_catalog();
     trio.decoder.restart().await;
     let promise = within(3, "polling to end", wait_for_second_hand_over(&trio));
     expect_failure("open-job-keeps-the-catalog-polled", Shows::Saying("polling to end"), promise).await;

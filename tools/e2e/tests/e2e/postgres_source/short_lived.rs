@@ -244,7 +244,7 @@ async fn a_table_is_not_called_missing_just_after_its_namesake_was_dropped() {
 async fn queries_are_answered_while_a_replica_passes_the_time_that_the_decoder_was_away() {
     let mut trio = Trio::start(&format!("{ORDERS} {SCHEMA}")).await;
     let reader = trio.catch_up(&trio.replica).await;
-    trio.decoder.kill();
+    trio.decoder.kill_and_lose_catalog();
     let [make, drop, expression] = VIEW;
     trio.run(&format!("{make}; UPDATE phase SET n = 1")).await;
     for batch in 0..5 {

@@ -10,7 +10,6 @@ use freshet_translate::{Question, Translator};
 
 use super::{Feed, Opening, Started};
 use crate::Result;
-use crate::catalog::poller::CatalogPoller;
 use crate::session::Session;
 use crate::session::translation::Translation;
 use crate::walsender::xact_status;
@@ -20,13 +19,13 @@ struct PgoutputFeed {
     parser: Parser,
 }
 
-pub(super) async fn start<'a>(opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
-    let (Opening { mut slot, confirmed, for_poller }, Session { source, status, .. }) = (opening, to.session);
-    let mut poller = CatalogPoller::start(source, for_poller, to.translator.log.catalog(), to.mailbox).await?;
-    let currency = poller.share_currency(&mut slot.connection).await?;
+pub(super) async fn start<'a>(mut opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
+    let (poller, currency) = opening.start_poller(to).await?;
+    let (Opening { mut slot, confirmed, .. }, Session { source, status, .. }) = (opening, to.session);
     status.slot.sender_room.give(&mut slot.connection, source, slot.holder).await?;
     let sender = slot.start(to.translator.resume_at(confirmed), status.sender_failures.allow_streaming()).await?;
-    Ok(Started { feed: Box::new(PgoutputFeed::default()), sender, currency, reading_catalog: Box::pin(poller.run()) })
+    let (reading_catalog, before_mirror) = (Box::pin(poller.run()), Box::pin(async {}));
+    Ok(Started { feed: Box::new(PgoutputFeed::default()), sender, currency, reading_catalog, before_mirror })
 }
 
 #[async_trait]

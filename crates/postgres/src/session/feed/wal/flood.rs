@@ -2,7 +2,7 @@
 //!
 //! Some definitions are sent whole at each change: all roles, a parent with all its partitions, and the list of
 //! namesakes. A script that adds thousands, each in a commit, so costs by the square of their number. A session that
-//! begins reads the catalog once, and takes them all as one change. So the session is ended.
+//! has no checkpoint reads the catalog once, and takes them all as one change. So the session and its checkpoints are ended.
 
 use std::time::Duration;
 

@@ -1,6 +1,7 @@
 //! The feed of a physical slot: the [`WalReader`] and its second connection. That carries the backlog
-//! until it has caught up, and then the catalogs' pages for [`joining`].
+//! until it has caught up. If the catalog has no [checkpoint](checkpointer), it then carries its pages for [`joining`].
 
+mod checkpointer;
 mod flood;
 mod joining;
 mod side_readings;
@@ -11,11 +12,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use checkpointer::Checkpointer;
 use flood::FloodWatch;
 use freshet_env::{Priority, Task};
-use freshet_translate::{Awaited, Resumed, ResumingJobs, Translator, WalLane, WalNeed, WalReader};
+use freshet_translate::following::Feeder;
+use freshet_translate::{Awaited, Resumed, ResumingJobs, Translator, WalFormat, WalLane, WalNeed, WalReader};
 use freshet_types::{Lsn, SourcePosition};
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use joining::{Circumstances, Joining, Step};
 use side_readings::SideReadings;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -23,12 +26,10 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use super::{Feed, Opening, Started};
-use crate::catalog::poller::CatalogPoller;
 use crate::catalog::{SNAPSHOT, texts};
 use crate::connection::{Connection, wal};
 use crate::session::translation::Translation;
 use crate::session::{Session, SessionStatus};
-use crate::slot::Slot;
 use crate::walsender::gatherer::Gatherer;
 use crate::walsender::{self, Sender, xact_status};
 use crate::{Interruption, Result};
@@ -47,8 +48,9 @@ struct WalFeed {
     join_pause: Duration,
     /// It has arrived, and has not been taken.
     step: Option<Result<Step>>,
-    /// Tells the poller to stop, since the catalog comes from the WAL from now on.
-    handed_over: Arc<Notify>,
+    /// Is notified once the catalog comes from the WAL, and is up to date. `None` from then on.
+    has_catalog: Option<Arc<Notify>>,
+    checkpointer: Checkpointer,
     flood: FloodWatch,
 }
 
@@ -60,39 +62,112 @@ struct Backlog {
     _task: Task,
 }
 
-pub(super) async fn start<'a>(opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
-    let (Opening { mut slot, confirmed, for_poller }, session, mailbox) = (opening, to.session, to.mailbox);
-    let mut poller = CatalogPoller::start(&session.source, for_poller, to.translator.log.catalog(), mailbox).await?;
-    let currency = poller.share_currency(&mut slot.connection).await?;
-    let (sender, feed) =
-        WalFeed::start(session, slot, &mut to.outlet.sql, &mut to.translator, confirmed, &currency).await?;
-    let handed_over = feed.handed_over.clone();
-    let reading_catalog = Box::pin(async move {
-        tokio::select! {
-            // The poller must deliver nothing more.
-            biased;
-            () = handed_over.notified() => SideReadings::run(&session.source, mailbox).await,
-            ended = poller.run() => ended,
-        }
+pub(super) async fn start<'a>(mut opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
+    let (session, mailbox, sql) = (to.session, to.mailbox, &mut to.outlet.sql);
+    let format = wal::format(sql).await?;
+    let checkpointer = Checkpointer::new(sql.server_start().await?, format.segment_bytes);
+    let has_catalog = Arc::new(Notify::new());
+    let notified = has_catalog.clone().notified_owned();
+    let (feeder, currency, reading_catalog, before_mirror): (_, _, BoxFuture<_>, BoxFuture<_>);
+    if let Some(restored) = checkpointer.restore(session, sql, &to.translator.log, opening.confirmed).await? {
+        (feeder, currency) = (Some(restored.0), restored.1);
+        reading_catalog = SideReadings::start(&session.source, mailbox).await?;
+        before_mirror = Box::pin(notified);
+    } else {
+        let poller;
+        (poller, currency) = opening.start_poller(to).await?;
+        (feeder, before_mirror) = (None, Box::pin(async {}));
+        reading_catalog = Box::pin(async move {
+            tokio::select! {
+                // The poller must deliver nothing more.
+                biased;
+                () = notified => SideReadings::succeed_poller(&session.source, mailbox).await,
+                ended = poller.run() => ended,
+            }
+        });
+    }
+    let circumstances = Circumstances { timeline: opening.slot.timeline, currency: currency.clone() };
+    let (reader, backlog) = start_reader(&opening, format, feeder, to).await?;
+    let sender = opening.slot.start_physical(reader.live_from()).await?;
+    let feed = Box::new(WalFeed {
+        reader,
+        backlog,
+        status: session.status.clone(),
+        circumstances,
+        joining: None,
+        join_pause: Duration::ZERO,
+        step: None,
+        has_catalog: Some(has_catalog),
+        checkpointer,
+        flood: FloodWatch::since(Instant::now()),
     });
-    Ok(Started { feed: Box::new(feed), sender, currency, reading_catalog })
+    Ok(Started { feed, sender, currency, reading_catalog, before_mirror })
+}
+
+/// Makes the reader, with the `feeder` of a checkpoint if there is one, and starts any backlog.
+async fn start_reader(
+    &Opening { ref slot, confirmed, .. }: &Opening<'_>,
+    format: WalFormat,
+    feeder: Option<Feeder>,
+    to: &mut Translation<'_>,
+) -> Result<(WalReader, Option<Backlog>)> {
+    let (session, sql, translator) = (to.session, &mut to.outlet.sql, &mut to.translator);
+    let (position, resumed) = (translator.log.source_position(), resume_jobs(session, sql, translator).await?);
+    let (needed_from, mut backlog_start) = match resumed.needed_from(position.restart, confirmed) {
+        Some(from) => {
+            info!(jobs = resumed.count(), %from, "open jobs go on from their bookmarks");
+            (from, WalReader::backlog_of_resumed(position, from))
+        }
+        None => {
+            let is_job_running = match position.restart.and_then(|restart| restart.latest_old_xid) {
+                Some(xid) => wal::is_running(sql, xid).await?,
+                None => false,
+            };
+            (confirmed, WalReader::backlog_start(position, confirmed, is_job_running))
+        }
+    };
+    let mut backlog = None;
+    if let Some(from) = backlog_start {
+        match slot.start_beside(from).await {
+            Ok(sender) => {
+                info!(%from, "reading the open jobs again, beside new commits");
+                backlog = Some(Backlog::start(session, sender, from));
+            }
+            Err(why) => {
+                warn!("commits must wait until the open jobs have been read again, for lack of a sender: {why}");
+                backlog_start = None;
+            }
+        }
+    }
+    let mut reader = WalReader::new(format, position, needed_from, backlog_start);
+    reader.resume(resumed);
+    if let Some(feeder) = feeder {
+        reader.restore(feeder, translator);
+    }
+    // A standby's snapshots do not list the open transactions.
+    if reader.has_backlog()
+        && let Some(snapshot) = sql.ask(&format!("SELECT {SNAPSHOT} WHERE NOT pg_is_in_recovery()")).await?
+    {
+        reader.narrow_backlog(snapshot, wal::inserted(sql).await?);
+    }
+    Ok((reader, backlog))
 }
 
 #[async_trait]
 impl Feed for WalFeed {
     async fn translate(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()> {
         self.read(messages, to).await?;
-        if to.translator.is_following_catalog() {
-            return Ok(());
-        }
-        self.join(to.session, &to.translator, &mut to.outlet.sql).await?;
-        // The poller runs in this task, so it delivers nothing between these steps.
-        to.learn_catalog();
-        self.reader.hand_over(&mut to.translator);
-        if to.translator.is_following_catalog() {
+        let is_handed_over = !to.translator.is_following_catalog() && self.hand_over(to).await?;
+        if let Some(has_catalog) =
+            self.has_catalog.take_if(|_| is_handed_over || to.translator.has_caught_up_with_catalog())
+        {
             info!("the catalog is taken from the WAL from now on");
-            self.joining = None;
-            self.handed_over.notify_one();
+            // The mirror dates its reading by the number in the mailbox.
+            to.learn_catalog();
+            has_catalog.notify_one();
+        }
+        if to.translator.is_following_catalog() {
+            self.checkpointer.tend(to.session, &mut self.reader, &to.translator);
         }
         Ok(())
     }
@@ -107,66 +182,14 @@ impl Feed for WalFeed {
 }
 
 impl WalFeed {
-    /// Also returns the slot's connection, which carries the live lane. `currency` is the schemas' `lc_monetary`.
-    async fn start(
-        session: &Session,
-        slot: Slot<'_>,
-        sql: &mut Connection,
-        translator: &mut Translator,
-        confirmed: Lsn,
-        currency: &str,
-    ) -> Result<(Sender, WalFeed)> {
-        let (position, resumed) = (translator.log.source_position(), resume_jobs(session, sql, translator).await?);
-        let (needed_from, mut backlog_start) = match resumed.needed_from(position.restart, confirmed) {
-            Some(from) => {
-                info!(jobs = resumed.count(), %from, "open jobs go on from their bookmarks");
-                (from, WalReader::backlog_of_resumed(position, from))
-            }
-            None => {
-                let is_job_running = match position.restart.and_then(|restart| restart.latest_old_xid) {
-                    Some(xid) => wal::is_running(sql, xid).await?,
-                    None => false,
-                };
-                (confirmed, WalReader::backlog_start(position, confirmed, is_job_running))
-            }
-        };
-        let mut backlog = None;
-        if let Some(from) = backlog_start {
-            match slot.start_beside(from).await {
-                Ok(sender) => {
-                    info!(%from, "reading the open jobs again, beside new commits");
-                    backlog = Some(Backlog::start(session, sender, from));
-                }
-                Err(why) => {
-                    warn!("commits must wait until the open jobs have been read again, for lack of a sender: {why}");
-                    backlog_start = None;
-                }
-            }
-        }
-        let mut reader = WalReader::new(wal::format(sql).await?, position, needed_from, backlog_start);
-        reader.resume(resumed);
-        // A standby's snapshots do not list the open transactions.
-        if reader.has_backlog()
-            && let Some(snapshot) = sql.ask(&format!("SELECT {SNAPSHOT} WHERE NOT pg_is_in_recovery()")).await?
-        {
-            reader.narrow_backlog(snapshot, wal::inserted(sql).await?);
-        }
-        let circumstances = Circumstances { timeline: slot.timeline, currency: currency.into() };
-        let sender = slot.start_physical(reader.live_from()).await?;
-        Ok((
-            sender,
-            WalFeed {
-                reader,
-                backlog,
-                status: session.status.clone(),
-                circumstances,
-                joining: None,
-                join_pause: Duration::ZERO,
-                step: None,
-                handed_over: Arc::default(),
-                flood: FloodWatch::since(Instant::now()),
-            },
-        ))
+    /// Goes on toward taking the catalog from the WAL, and returns whether the feeder has taken the poller's place.
+    async fn hand_over(&mut self, to: &mut Translation<'_>) -> Result<bool> {
+        self.join(to.session, &to.translator, &mut to.outlet.sql).await?;
+        // The poller runs in this task, so it delivers nothing between these steps.
+        to.learn_catalog();
+        self.reader.hand_over(&mut to.translator);
+        self.joining.take_if(|_| to.translator.is_following_catalog());
+        Ok(to.translator.is_following_catalog())
     }
 
     /// Translates all that has arrived on either lane.
@@ -174,10 +197,11 @@ impl WalFeed {
         let mut messages = messages.into_iter();
         loop {
             let (version, position) = (to.translator.log.catalog_version(), to.translator.log.position());
-            let need = self.reader.read(&mut to.translator);
+            let mut need = self.reader.read(&mut to.translator);
             let log = &to.translator.log;
             if need.is_ok() && log.catalog_version() != version && to.translator.is_following_catalog() {
-                self.flood.check(log.catalog_version() - version, log.position().0 - position.0)?;
+                let checked = self.flood.check(log.catalog_version() - version, log.position().0 - position.0);
+                need = checked.inspect_err(|_| to.translator.void_checkpoints()).and(need);
             }
             match need {
                 Ok(WalNeed::Catalog(Awaited::Texts)) => self.fetch_texts(&mut to.outlet.sql).await?,

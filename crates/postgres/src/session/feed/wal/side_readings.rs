@@ -9,11 +9,13 @@
 //! - It gives *glances*, which say how far commits show on the source, and whether it has a large object.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_translate::{Moment, OverridesReading, Seen, Sign, Stretch};
 use freshet_types::overrides::Overrides;
+use futures::future::BoxFuture;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -36,7 +38,7 @@ pub(super) struct SideReadings<'a> {
     source: &'a Source,
     mailbox: &'a Mailbox,
     /// A restored publication lists a table.
-    has_strays: &'a Notify,
+    has_strays: Arc<Notify>,
     sql: Connection,
     /// As of `moment`, which is that of the last whole reading that was delivered.
     overrides: Option<Overrides>,
@@ -44,32 +46,50 @@ pub(super) struct SideReadings<'a> {
     large_objects: LargeObjects,
 }
 
-impl SideReadings<'_> {
+impl<'a> SideReadings<'a> {
     /// Takes the place of the poller.
-    pub async fn run(source: &Source, mailbox: &Mailbox) -> Result<Infallible> {
-        let mut reopener = Reopener::new(&source.server);
+    pub async fn succeed_poller(source: &'a Source, mailbox: &'a Mailbox) -> Result<Infallible> {
         let sql = match Connection::for_sql(&source.server).await {
             Ok(sql) => sql,
-            Err(why) => reopener.after(why).await?,
+            Err(why) => Reopener::new(&source.server).after(why).await?,
         };
-        let (moment, has_strays) = (mailbox.readings.lock().latest_whole.clone(), &Notify::new());
-        let large_objects = LargeObjects::default();
-        let mut watch = SideReadings { source, mailbox, has_strays, sql, overrides: None, moment, large_objects };
+        SideReadings::new(source, mailbox, sql).run(false).await
+    }
+
+    /// Takes the first reading of a session that has no poller, and returns what takes the others.
+    pub async fn start(source: &'a Source, mailbox: &'a Mailbox) -> Result<BoxFuture<'a, Result<Infallible>>> {
+        let mut watch = SideReadings::new(source, mailbox, Connection::for_sql(&source.server).await?);
+        // Zero stands for the time before the session.
+        mailbox.readings.lock().latest.number = 1;
+        watch.read().await?;
+        Ok(Box::pin(watch.run(true)))
+    }
+
+    fn new(source: &'a Source, mailbox: &'a Mailbox, sql: Connection) -> SideReadings<'a> {
+        let (moment, (has_strays, large_objects)) = (mailbox.readings.lock().latest_whole.clone(), Default::default());
+        SideReadings { source, mailbox, has_strays, sql, overrides: None, moment, large_objects }
+    }
+
+    async fn run(mut self, mut has_read: bool) -> Result<Infallible> {
+        let (source, has_strays) = (self.source, self.has_strays.clone());
         let answering = async {
+            let mut reopener = Reopener::new(&source.server);
             loop {
-                let Err(why) = watch.answer(&mut reopener).await;
-                watch.sql.reopen(&mut reopener, why).await?;
+                let Err(why) = self.answer(&mut reopener, std::mem::take(&mut has_read)).await;
+                self.sql.reopen(&mut reopener, why).await?;
             }
         };
         tokio::select! {
             ended = answering => ended,
-            never = publication::empty_strays(source, has_strays) => match never {},
+            never = publication::empty_strays(source, &has_strays) => match never {},
         }
     }
 
-    async fn answer(&mut self, reopener: &mut Reopener) -> Result<Infallible> {
+    async fn answer(&mut self, reopener: &mut Reopener, has_read: bool) -> Result<Infallible> {
         // A request may have been lost with the last connection.
-        self.read().await?;
+        if !has_read {
+            self.read().await?;
+        }
         reopener.note_progress();
         let mut rested_at = Instant::now();
         loop {

@@ -50,10 +50,11 @@ async fn migrations_and_temporary_tables_have_the_catalog_polled_no_more() {
 }
 
 #[tokio::test]
-async fn a_session_polls_until_the_migrations_that_were_open_at_its_start_have_ended() {
+async fn a_session_with_no_checkpoint_polls_until_the_migrations_that_were_open_at_its_start_have_ended() {
     let mut trio = Trio::following(&format!("{ORDERS} CREATE TABLE lines (id int PRIMARY KEY)")).await;
     let migration = trio.begin("ALTER TABLE orders ADD early int DEFAULT 7").await;
     trio.run("CHECKPOINT").await;
+    trio.decoder.kill_and_lose_catalog();
     trio.decoder.restart().await;
     trio.run("ALTER TABLE lines ADD polled text DEFAULT 'x'; INSERT INTO lines VALUES (1)").await;
     trio.assert_same("lines").await;
@@ -79,6 +80,7 @@ async fn the_next_sessions_poller_finds_the_tables_as_the_wal_has_left_them() {
     ])
     .await;
     trio.assert_same("orders").await;
+    trio.decoder.kill_and_lose_catalog();
     trio.restart_following().await;
     trio.run("UPDATE orders SET note = 'later'").await;
     trio.assert_streamed("orders").await;
@@ -170,6 +172,10 @@ async fn the_replica_equals_the_source_under_random_ddl_and_restarts() {
         }
         recent.clear();
         if random.random_ratio(1, 6) {
+            // Sessions take turns at going on from a checkpoint and at polling.
+            if trio.hand_overs().is_multiple_of(2) {
+                trio.decoder.kill_and_lose_catalog();
+            }
             trio.restart_following().await;
         }
     }

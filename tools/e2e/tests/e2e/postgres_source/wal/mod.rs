@@ -2,6 +2,7 @@
 
 mod catalog;
 mod catalog_rows;
+mod checkpoints;
 mod following;
 mod going_on;
 mod loads;
@@ -53,10 +54,10 @@ impl Trio {
         assert_eq!((log.matches("the copy is whole").count(), self.copies_of(table)), (1, 0), "{log}");
     }
 
-    /// Runs the statements while the decoder is down, so that it reads the catalog only before and after them all.
+    /// Runs the statements while the decoder is down and has no checkpoint, so that it reads the catalog only before and after them.
     async fn run_unseen(&mut self, statements: &[&str]) {
         self.catch_up(&self.replica).await;
-        self.decoder.kill();
+        self.decoder.kill_and_lose_catalog();
         self.run_each(statements).await;
         self.decoder.restart().await;
     }

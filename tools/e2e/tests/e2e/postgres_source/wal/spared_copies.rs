@@ -102,6 +102,7 @@ async fn a_table_is_rewritten_beside_a_transaction_that_idles_in_another_databas
     trio.postgres.create_database("other").await;
     let idle = super::super::promises::log_in(&trio.postgres, "freshet", "other").await;
     sql(&idle, "BEGIN; SELECT pg_current_xact_id()").await;
+    trio.decoder.kill_and_lose_catalog();
     trio.decoder.restart().await;
     trio.wait_for_hand_overs(2).await;
     trio.run("ALTER TABLE tasks ALTER id TYPE bigint").await;

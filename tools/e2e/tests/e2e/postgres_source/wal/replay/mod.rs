@@ -2,7 +2,8 @@
 //!
 //! A story is [recorded](recording) once, on a real PostgreSQL. Its WAL is then replayed through the real translator
 //! thousands of times, with frames and bookmarks so small that a few rows take the paths of a huge job. The
-//! [search] restarts it after every frame and every pair of frames. After each frame, every table that a
+//! [search] restarts it after every frame and every pair of frames, with a checkpoint of the catalog
+//! and without. After each frame, every table that a
 //! [model of a replica](replica) would answer for must have the rows that the source had at that position.
 //!
 //! It cannot see the decoder's sockets and files, copies in ranges, standbys or restores.
@@ -95,6 +96,25 @@ async fn reloads() {
     )
     .await;
     assert!(coverage.resumed > 0 && coverage.following > 0);
+}
+
+#[tokio::test]
+async fn migrations_that_are_open_across_checkpoints_cost_no_copy() {
+    let coverage = replay(
+        "c: INSERT INTO counted VALUES (5)
+         a: BEGIN; SAVEPOINT s; ALTER TABLE keyed ADD m int DEFAULT 7; UPDATE keyed SET m = id
+         b: BEGIN; CREATE TABLE fresh (LIKE counted, PRIMARY KEY (id)); CALL load('fresh', 10)
+         c: INSERT INTO placed VALUES (6)
+         a: ALTER TABLE keyed RENAME note TO remark; SAVEPOINT t; ALTER TABLE keyed DROP n; UPDATE keyed SET m = 0
+         c: ALTER TABLE placed ADD m int
+         a: ROLLBACK TO t; ALTER TABLE keyed ADD k int DEFAULT 2; INSERT INTO keyed VALUES (8)
+         b: ALTER TABLE fresh ADD m int DEFAULT 3; CALL load('fresh', 20)
+         a: COMMIT
+         c: DELETE FROM keyed WHERE id = 2
+         b: COMMIT",
+    )
+    .await;
+    assert!(coverage.restored > 0 && coverage.with_backlog > 0 && coverage.restored_with_copy == 0);
 }
 
 #[tokio::test]

@@ -3,12 +3,16 @@
 //! Each first restart is tried with every kind of outage. For the pairs, the kinds take turns, unless `REPLAY_ALL=1`.
 
 use super::recording::Recording;
-use super::session::{Durable, Fault, Manner, Session};
+use super::session::{Checkpoints, Durable, Fault, Manner, Session};
 
-const MANNERS: [Manner; 3] = [
-    Manner { follows_catalog: false, is_held_back: false, buffers_rows: true },
-    Manner { follows_catalog: true, is_held_back: false, buffers_rows: true },
-    Manner { follows_catalog: true, is_held_back: true, buffers_rows: false },
+const FOLLOWING: Manner = Manner { follows_catalog: true, checkpoints: None, is_held_back: false, buffers_rows: true };
+const HELD_BACK: Manner = Manner { is_held_back: true, buffers_rows: false, ..FOLLOWING };
+const MANNERS: [Manner; 5] = [
+    Manner { follows_catalog: false, ..FOLLOWING },
+    FOLLOWING,
+    HELD_BACK,
+    Manner { checkpoints: Some(Checkpoints::AtEveryTurn), ..FOLLOWING },
+    Manner { checkpoints: Some(Checkpoints::AtSomeCommits), ..HELD_BACK },
 ];
 
 /// A fault, and the number of steps that the source takes before the next session.
@@ -32,6 +36,9 @@ pub struct Coverage {
     pub resumed: usize,
     pub with_backlog: usize,
     pub following: usize,
+    /// Those that went on from a checkpoint of the catalog, and of those, the ones that had a table copied.
+    pub restored: usize,
+    pub restored_with_copy: usize,
 }
 
 struct Search<'a> {
@@ -79,6 +86,8 @@ impl Search<'_> {
         self.coverage.resumed += usize::from(outcome.has_resumed);
         self.coverage.with_backlog += usize::from(outcome.had_backlog);
         self.coverage.following += usize::from(outcome.has_followed);
+        self.coverage.restored += usize::from(outcome.has_restored);
+        self.coverage.restored_with_copy += usize::from(outcome.has_restored && outcome.has_copied);
         if let Some(last) = outcome.frames.last().filter(|_| !outcome.is_done).cloned() {
             outcome.frames.extend(self.run_to_the_end(last, Fault::ServerCrashed));
         }

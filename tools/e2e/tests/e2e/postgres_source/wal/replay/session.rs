@@ -1,12 +1,14 @@
 //! Drives the real translator and reader of the WAL over a recording, in the order in which
 //! `session/{mod,streaming,feed/wal/mod}.rs` of the crate `postgres` drive them over a server.
 
+use std::sync::Arc;
+
 use freshet_pgwal::pages::Pages;
-use freshet_translate::following::{CatalogReading, Follower};
+use freshet_translate::following::{CatalogCheckpoint, CatalogReading, Feeder, Follower};
 use freshet_translate::pgoutput::SourceXid;
 use freshet_translate::{
-    Awaited, Budget, Catalog, Encoding, ResumingJobs, Sequencer, Sizes, SourceSnapshot, Translator, WalLane, WalNeed,
-    WalReader, failover,
+    Awaited, Budget, Catalog, Encoding, ResumingJobs, Rows, Sequencer, Sizes, SourceSnapshot, Translator, WalLane,
+    WalNeed, WalReader, failover,
 };
 use freshet_types::{Lsn, Restart, SourcePosition};
 
@@ -27,9 +29,19 @@ const IDLE_TURNS_MAX: usize = 8;
 pub struct Manner {
     /// If not, the catalog is only ever polled.
     pub follows_catalog: bool,
+    /// If not, each session begins by polling.
+    pub checkpoints: Option<Checkpoints>,
     /// The source position stands still until a commit needs it to move, as behind a slow standby.
     pub is_held_back: bool,
     pub buffers_rows: bool,
+}
+
+/// When the catalog gets a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Checkpoints {
+    /// At a commit in every third scene, so that the next session has some WAL to catch up with.
+    AtSomeCommits,
+    AtEveryTurn,
 }
 
 /// All that outlasts a session, as of the end of one frame.
@@ -37,6 +49,7 @@ pub struct Manner {
 pub struct Durable {
     replica: Replica,
     catalog: Catalog,
+    checkpoint: Option<Arc<CatalogCheckpoint>>,
     position: SourcePosition,
     stream_end: Lsn,
     /// The scene that the source has come to.
@@ -62,6 +75,9 @@ pub struct Outcome {
     pub has_resumed: bool,
     pub had_backlog: bool,
     pub has_followed: bool,
+    pub has_restored: bool,
+    /// A table has lost its rows that had them when the session began.
+    pub has_copied: bool,
     /// The replica has all of the last scene. If not, the story has restarted the server.
     pub is_done: bool,
 }
@@ -81,7 +97,7 @@ impl Durable {
         let (batch, mut replica) = (log.finish_frame(), Replica::default());
         replica.apply(&batch.frame);
         let (catalog, position, stream_end) = (batch.catalog.unwrap(), batch.source_position, batch.frame.end);
-        Durable { replica, catalog, position, stream_end, now, server_start: (scene.restarts, 0) }
+        Durable { replica, catalog, checkpoint: None, position, stream_end, now, server_start: (scene.restarts, 0) }
     }
 }
 
@@ -98,6 +114,8 @@ pub struct Session<'a> {
     backlog_sent: Lsn,
     /// The catalog's rows are read for the follower once all transactions before this one have ended.
     joins_after: Option<u64>,
+    /// It becomes durable once the stream has passed it.
+    unsaved: Option<Box<CatalogCheckpoint>>,
     outcome: Outcome,
 }
 
@@ -123,7 +141,10 @@ impl<'a> Session<'a> {
         let (position, mut poller) = (log.source_position(), Poller::new(recording, log.catalog()));
         let sizes = if manner.buffers_rows { SMALL } else { TINY };
         let mut translator = Translator::within(Budget { sizes, ..Budget::default() }, log);
-        learn_catalog(&mut translator, &mut poller, scene, manner.is_held_back);
+        let feeder = restore(recording, &durable, &translator);
+        if feeder.is_none() {
+            translator.void_checkpoints();
+        }
 
         let mut jobs = ResumingJobs::read(bookmarks, &format!("{server_start:?}"), &mut translator);
         let aborted = aborted_among(jobs.subtransactions().unwrap(), scene);
@@ -134,15 +155,19 @@ impl<'a> Session<'a> {
             Some(from) => (from, WalReader::backlog_of_resumed(position, from)),
             None => (confirmed, WalReader::backlog_start(position, confirmed, is_job_running)),
         };
-        let outcome =
-            Outcome { has_resumed: resumed.count() > 0, had_backlog: backlog_start.is_some(), ..Outcome::default() };
+        let (has_resumed, had_backlog, has_restored) = (resumed.count() > 0, backlog_start.is_some(), feeder.is_some());
+        let outcome = Outcome { has_resumed, had_backlog, has_restored, ..Outcome::default() };
         let mut reader = WalReader::new(recording.format, position, needed_from, backlog_start);
         reader.resume(resumed);
+        if let Some(feeder) = feeder {
+            reader.restore(feeder, &mut translator);
+        }
+        learn_catalog(&mut translator, &mut poller, scene, manner.is_held_back);
         if reader.has_backlog() {
             reader.narrow_backlog(scene.activity.snapshot.clone(), scene.end);
         }
         let [live_sent, backlog_sent] = [reader.live_from(), backlog_start.unwrap_or_default()].map(Pages::page_of);
-        let (copier, joins_after) = Default::default();
+        let (copier, joins_after, unsaved) = Default::default();
         Session {
             recording,
             manner,
@@ -154,6 +179,7 @@ impl<'a> Session<'a> {
             live_sent,
             backlog_sent,
             joins_after,
+            unsaved,
             outcome,
         }
     }
@@ -199,6 +225,7 @@ impl<'a> Session<'a> {
         if self.manner.follows_catalog && !self.translator.is_following_catalog() {
             self.join();
         }
+        self.checkpoint();
         let scene = self.scene();
         let kept_at = self.recording.scenes.get(self.durable.now + 1).unwrap_or(scene).end;
         self.copier.keep(&mut self.translator);
@@ -210,7 +237,8 @@ impl<'a> Session<'a> {
     fn translate(&mut self) {
         let (recording, end) = (self.recording, self.scene().end);
         let mut live = (self.live_sent < end).then(|| recording.next_message(&mut self.live_sent));
-        let mut backlog_steps = if self.reader.feeder().is_some() || live.is_none() { usize::MAX } else { 3 };
+        let is_joining = self.reader.feeder().is_some() && !self.translator.is_following_catalog();
+        let mut backlog_steps = if is_joining || live.is_none() { usize::MAX } else { 3 };
         loop {
             match self.reader.read(&mut self.translator).unwrap() {
                 WalNeed::Catalog(Awaited::Texts) => self.reader.feeder().unwrap().learn_texts(Vec::new()),
@@ -232,6 +260,18 @@ impl<'a> Session<'a> {
                 self.pass_over_aborted();
                 self.send();
             }
+        }
+    }
+
+    fn checkpoint(&mut self) {
+        let Some(checkpoints) = self.manner.checkpoints.filter(|_| self.unsaved.is_none()) else { return };
+        self.unsaved = self.reader.take_checkpoint();
+        if checkpoints == Checkpoints::AtEveryTurn && self.unsaved.is_none() {
+            self.reader.checkpoint_now(&format!("{:?}", self.durable.server_start), &self.translator);
+            self.unsaved = self.reader.take_checkpoint();
+        }
+        if checkpoints == Checkpoints::AtEveryTurn || self.durable.now.is_multiple_of(3) {
+            self.reader.want_checkpoint();
         }
     }
 
@@ -271,7 +311,7 @@ impl<'a> Session<'a> {
     }
 
     fn send(&mut self) {
-        let (batch, Session { recording, durable, .. }) = (self.translator.log.finish_frame(), &mut *self);
+        let (batch, recording, durable) = (self.translator.log.finish_frame(), self.recording, &mut self.durable);
         let [before, shown] = [durable.position, batch.source_position].map(|it| recording.scene_at(it.passed));
         durable.replica.apply(&batch.frame);
         if durable.replica.has_changed || before != shown {
@@ -279,10 +319,29 @@ impl<'a> Session<'a> {
         }
         (durable.position, durable.stream_end) = (batch.source_position, batch.frame.end);
         if let Some(catalog) = batch.catalog {
+            let was_current = |oid| durable.catalog.tables.get(oid).is_none_or(|table| table.rows == Rows::Current);
+            self.outcome.has_copied |=
+                catalog.tables.iter().any(|(oid, it)| it.rows != Rows::Current && was_current(oid));
             durable.catalog = catalog;
+        }
+        if let Some(checkpoint) = self.unsaved.take_if(|it| it.place.end <= batch.source_position.passed) {
+            self.durable.checkpoint = Some(checkpoint.into());
         }
         self.outcome.frames.push(self.durable.clone());
     }
+}
+
+/// The feeder of the last checkpoint, by way of its bytes, if the session can go on from that.
+fn restore(recording: &Recording, durable: &Durable, Translator { log, budget, .. }: &Translator) -> Option<Feeder> {
+    let (judge, server_start) = (new_judge(recording), format!("{:?}", durable.server_start));
+    let (checkpoint, mut pieces) =
+        (durable.checkpoint.as_ref().filter(|it| it.place.fits(log, &judge, &server_start))?, Vec::new());
+    let put = |piece| {
+        pieces.push(Ok(piece));
+        Ok(())
+    };
+    checkpoint.write(put).unwrap();
+    Some(CatalogCheckpoint::restore(&checkpoint.place, pieces.into_iter(), judge, log.catalog(), budget).unwrap())
 }
 
 fn learn_catalog(translator: &mut Translator, poller: &mut Poller, scene: &Scene, is_held_back: bool) {

@@ -1,0 +1,59 @@
+//! Where a [checkpoint](super::checkpoint) of the catalog stands, and whether a session may go on from it.
+
+use freshet_types::{CommitRecord, Lsn};
+use serde::{Deserialize, Serialize};
+
+use crate::Sequencer;
+use crate::judge::Judge;
+
+/// Commits wait while the catalog catches up. Beyond this much WAL, reading it with SQL is sooner done.
+const CATCH_UP_BYTES_MAX: u64 = 1 << 30;
+
+/// Ties a checkpoint to one stream, one history of the source and one set of rules.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointPlace {
+    /// The stream's [`follows_wal_since`](crate::Catalog::follows_wal_since).
+    pub since: Lsn,
+    /// The end of the last record that the checkpoint has.
+    pub end: Lsn,
+    pub(super) proof: Proof,
+    pub(super) judge_digest: u64,
+}
+
+/// How a later session can tell that its server has the WAL which a checkpoint was made from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Proof {
+    /// The last record is a commit. No other history has one there with the same microsecond.
+    Commit { start: Lsn, time: u64 },
+    /// The server that started at this time is still running.
+    ServerStart(String),
+}
+
+impl CheckpointPlace {
+    /// Where a session that goes on from the checkpoint must begin to read.
+    pub fn start(&self) -> Lsn {
+        self.commit().map_or(self.end, |commit| commit.start)
+    }
+
+    /// Whether the checkpoint also serves once the source has restarted or failed over.
+    pub fn outlasts_the_server(&self) -> bool {
+        self.commit().is_some()
+    }
+
+    /// Whether the stream's tables are those that the checkpoint and the WAL after it lead to, by this judge.
+    pub fn fits(&self, log: &Sequencer, judge: &Judge, server_start: &str) -> bool {
+        let (catalog, passed) = (log.catalog(), log.source_position().passed);
+        catalog.follows_wal_since == Some(self.since)
+            && (self.end..=self.end + CATCH_UP_BYTES_MAX).contains(&passed)
+            && self.judge_digest == judge.digest()
+            && !matches!(&self.proof, Proof::ServerStart(then) if then != server_start)
+            // Only a reading with SQL takes up the columns that another stream has kept off.
+            && catalog.kept_off_before.clone().without_tables().0.is_empty()
+    }
+
+    /// The record that the WAL must have just before `end`, if that is the proof.
+    pub(super) fn commit(&self) -> Option<CommitRecord> {
+        let Proof::Commit { start, time } = self.proof else { return None };
+        Some(CommitRecord { start, end: self.end, time, ..CommitRecord::default() })
+    }
+}
