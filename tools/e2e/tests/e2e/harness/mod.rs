@@ -13,6 +13,7 @@ mod machine;
 mod node;
 mod open_bugs;
 mod pair;
+mod patience;
 mod ports;
 mod postgres;
 pub mod proxy;
@@ -20,7 +21,7 @@ mod relay;
 mod tap;
 
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub use chain::{Budgets, Chain};
 pub use front_end::{only_pgoutput, reads_wal};
@@ -29,22 +30,16 @@ pub use machine::{Machine, Setting};
 pub use node::Node;
 pub use open_bugs::{Shows, expect_failure, within};
 pub use pair::{LEAST_REPLICA, Pair, assert_right_or_refused, rows_or_refusal};
+pub use patience::{in_fair_time, promptly};
 pub use ports::Ports;
 pub use postgres::Postgres;
 pub use relay::Relay;
 pub use tap::Tap;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-/// Far longer than anything should take, so that only a hang reaches it, and not a busy machine.
+/// Far longer than anything should take, so that only a hang reaches it. Waits count it [in fair time](in_fair_time).
 pub const DEADLINE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(20);
-
-/// A test that needs gigabytes, or several cores for long, holds this while it runs. Only a few do at a time.
-pub async fn take_turn() -> SemaphorePermit<'static> {
-    static TURNS: Semaphore = Semaphore::const_new(3);
-    TURNS.acquire().await.unwrap()
-}
 
 /// The path of the binary under test. Cargo builds it beside the directory of test programs.
 pub fn binary() -> std::path::PathBuf {
@@ -58,12 +53,18 @@ pub fn freshet() -> Command {
 
 /// As [`freshet`], for the binary of any release.
 pub fn freshet_at(program: &std::path::Path) -> Command {
+    let mut command = without_settings(program);
+    if !reads_wal() {
+        command.env("FRESHET_READ", "pgoutput");
+    }
+    command
+}
+
+/// As [`freshet_at`], for a command to which the test's default front end is nothing.
+fn without_settings(program: &std::path::Path) -> Command {
     let mut command = Command::new(program);
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("FRESHET_") && name != "FRESHET_LOG") {
         command.env_remove(name);
-    }
-    if !reads_wal() {
-        command.env("FRESHET_READ", "pgoutput");
     }
     command.stdin(Stdio::null());
     command
@@ -96,14 +97,15 @@ pub fn assert_mentions(text: &str, phrases: &[&str]) {
 
 /// Asks `probe` until it has an answer. `what` completes "waiting for ...".
 pub async fn wait_for<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + DEADLINE;
-    loop {
-        if let Ok(Some(answer)) = tokio::time::timeout_at(deadline.into(), probe()).await {
-            return answer;
+    let ask = async {
+        loop {
+            match probe().await {
+                Some(answer) => return answer,
+                None => tokio::time::sleep(POLL).await,
+            }
         }
-        assert!(Instant::now() < deadline, "gave up waiting for {what}");
-        tokio::time::sleep(POLL).await;
-    }
+    };
+    promptly(DEADLINE.as_secs(), what, ask).await
 }
 
 pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
@@ -114,8 +116,8 @@ pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
 
 /// Runs statements that must succeed. Returns their rows as `psql -At` prints them: `1|a|`.
 pub async fn sql(client: &Client, statements: &str) -> Vec<String> {
-    let reply = tokio::time::timeout(DEADLINE, client.simple_query(statements)).await;
-    let messages = reply.unwrap_or_else(|_| panic!("{statements}: no reply"));
+    let reply = in_fair_time(DEADLINE, client.simple_query(statements)).await;
+    let messages = reply.unwrap_or_else(|| panic!("{statements}: no reply"));
     let line = |message| match message {
         SimpleQueryMessage::Row(row) => {
             Some((0..row.len()).map(|column| row.get(column).unwrap_or("")).collect::<Vec<_>>().join("|"))
