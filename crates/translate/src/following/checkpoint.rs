@@ -76,8 +76,10 @@ impl ShownColumns {
 }
 
 fn shows(table: &TableSchema, number: i16) -> bool {
+    let number = number as ColumnNumber;
     // Only a clone's columns are unpacked.
-    !table.columns.has_excluded() || table.clone().column(number as ColumnNumber).is_some_and(|it| !it.is_excluded)
+    let is_excluded = || table.clone().column(number).is_none_or(|column| column.is_excluded);
+    number <= table.columns_numbered && !(table.columns.has_excluded() && is_excluded())
 }
 
 impl CatalogCheckpoint {

@@ -63,7 +63,7 @@ async fn an_excluded_table_stays_so_when_it_is_renamed_moved_or_detached_until_t
 #[tokio::test]
 async fn a_table_that_has_had_an_excluded_name_only_while_no_decoder_ran_stays_excluded() {
     let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &["--exclude", "audit,pay"]).await;
-    trio.decoder.kill();
+    trio.decoder.kill_and_lose_catalog();
     trio.run("ALTER TABLE audit RENAME TO audit_1; CREATE TABLE audit (LIKE audit_1 INCLUDING ALL)").await;
     trio.run("INSERT INTO audit VALUES (2, 'hunter-3')").await;
     trio.run("ALTER TABLE audit RENAME TO audit_2; CREATE TABLE audit (line text PRIMARY KEY)").await;
@@ -88,7 +88,7 @@ async fn a_table_that_has_had_an_excluded_name_only_while_no_decoder_ran_stays_e
 #[tokio::test]
 async fn so_does_one_that_is_unlike_any_which_has_had_that_name() {
     let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &["--exclude", "audit,pay"]).await;
-    trio.decoder.kill();
+    trio.decoder.kill_and_lose_catalog();
     trio.run("DROP TABLE audit; CREATE TABLE audit (line text CONSTRAINT by_line PRIMARY KEY)").await;
     trio.run("ALTER TABLE audit RENAME TO trail").await;
     trio.decoder.restart().await;
@@ -363,7 +363,7 @@ async fn a_new_key_or_parent_is_no_trace_of_an_excluded_name() {
     let archives = "CREATE TABLE sales (LIKE pay INCLUDING ALL) PARTITION BY LIST (id);
         CREATE TABLE archive (LIKE pay INCLUDING ALL) PARTITION BY LIST (id)";
     let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} {archives}"), &["--exclude", "audit,pay"]).await;
-    trio.decoder.kill();
+    trio.decoder.kill_and_lose_catalog();
     trio.run(
         "CREATE TABLE jobs (id int, note text);
          CREATE TABLE attic.audit (LIKE audit INCLUDING ALL); CREATE TABLE sales_1 (LIKE pay INCLUDING ALL);
@@ -401,7 +401,7 @@ async fn a_table_that_is_rotated_unseen_after_a_restore_stays_excluded() {
 #[tokio::test]
 async fn a_table_that_is_rotated_unseen_stays_excluded_with_a_new_owner_or_once_it_is_logged() {
     let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} CREATE ROLE app"), &["--exclude", "audit,pay"]).await;
-    trio.decoder.kill();
+    trio.decoder.kill_and_lose_catalog();
     trio.run("ALTER TABLE audit RENAME TO audit_1").await;
     for (kind, rotation) in [
         ("", "RENAME TO audit_2; ALTER TABLE audit_2 OWNER TO app"),
@@ -422,7 +422,7 @@ async fn a_table_that_is_rotated_unseen_stays_excluded_with_a_new_owner_or_once_
 #[tokio::test]
 async fn a_new_owner_is_no_trace_of_an_excluded_name() {
     let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} CREATE ROLE app"), &["--exclude", "audit,pay"]).await;
-    trio.decoder.kill();
+    trio.decoder.kill_and_lose_catalog();
     trio.run("CREATE TABLE tags (LIKE audit INCLUDING ALL); CREATE TABLE attic.audit (LIKE audit INCLUDING ALL)").await;
     trio.run("ALTER TABLE tags OWNER TO app; ALTER TABLE attic.audit OWNER TO app").await;
     trio.decoder.restart().await;

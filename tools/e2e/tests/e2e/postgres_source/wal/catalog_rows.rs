@@ -235,7 +235,8 @@ async fn a_page_that_comes_with_no_image_is_noticed() {
     reader.join(&client).await;
     sql(&client, "ALTER SYSTEM SET full_page_writes = off").await;
     sql(&client, "SELECT pg_reload_conf()").await;
-    let is_off = "CHECKPOINT; SELECT FROM pg_control_checkpoint() WHERE NOT full_page_writes";
+    // Pages are kept through one checkpoint.
+    let is_off = "CHECKPOINT; CHECKPOINT; SELECT FROM pg_control_checkpoint() WHERE NOT full_page_writes";
     wait_for("a checkpoint without images", async || sql(&client, is_off).await.pop()).await;
     sql(&client, "ALTER TABLE t RENAME id TO number").await;
     assert!(reader.catch_up(&client).await.unwrap_err().to_string().contains("full_page_writes"));

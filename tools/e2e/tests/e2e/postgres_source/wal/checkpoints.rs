@@ -177,6 +177,24 @@ async fn a_checkpoint_has_no_default_of_an_excluded_column_and_goes_when_more_is
 }
 
 #[tokio::test]
+async fn a_table_that_has_had_an_excluded_name_while_no_decoder_ran_needs_no_trace_of_that() {
+    let schema = format!("{ORDERS} CREATE TABLE audit (id int PRIMARY KEY); CREATE ROLE app");
+    let mut trio = Trio::start_with(&schema, &["--read", "wal", "--exclude", "audit"]).await;
+    trio.wait_for_checkpoint(&trio.decoder).await;
+    trio.decoder.kill();
+    trio.run_each(&[
+        "CREATE TABLE tags (LIKE audit INCLUDING ALL)",
+        "ALTER TABLE tags OWNER TO app",
+        "DROP TABLE audit; CREATE TABLE audit (line text CONSTRAINT by_line PRIMARY KEY)",
+        "ALTER TABLE audit RENAME TO trail",
+    ])
+    .await;
+    trio.decoder.restart().await;
+    trio.assert_streamed("tags").await;
+    assert!(trio.replica.connect().await.simple_query("TABLE trail").await.is_err(), "trail is replicated");
+}
+
+#[tokio::test]
 async fn a_damaged_checkpoint_is_replaced() {
     let mut trio = Trio::following(ORDERS).await;
     trio.wait_for_checkpoint(&trio.decoder).await;

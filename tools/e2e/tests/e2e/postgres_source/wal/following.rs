@@ -90,7 +90,8 @@ async fn the_next_sessions_poller_finds_the_tables_as_the_wal_has_left_them() {
 async fn a_source_that_stops_writing_full_pages_is_polled() {
     let trio = Trio::following(ORDERS).await;
     trio.run_each(&["ALTER SYSTEM SET full_page_writes = off", "SELECT pg_reload_conf()"]).await;
-    let is_off = "CHECKPOINT; SELECT FROM pg_control_checkpoint() WHERE NOT full_page_writes";
+    // Pages are kept through one checkpoint.
+    let is_off = "CHECKPOINT; CHECKPOINT; SELECT FROM pg_control_checkpoint() WHERE NOT full_page_writes";
     wait_for("a checkpoint without images", async || trio.run(is_off).await.pop()).await;
     trio.run_each(&["ALTER TABLE orders RENAME note TO remark", "INSERT INTO orders VALUES (1, 'a')"]).await;
     assert_eq!(trio.read("SELECT remark FROM orders").await, ["a"]);

@@ -229,7 +229,10 @@ impl<'a> Session<'a> {
         let scene = self.scene();
         let kept_at = self.recording.scenes.get(self.durable.now + 1).unwrap_or(scene).end;
         self.copier.keep(&mut self.translator);
-        self.copier.start(&mut self.translator, scene, self.poller.moment.number + 1, kept_at);
+        // A real copy fails if its table is ahead of the stream's schema. Only a poller has that schema so early.
+        if !self.translator.is_following_catalog() || self.live_sent >= scene.end {
+            self.copier.start(&mut self.translator, scene, self.poller.moment.number + 1, kept_at);
+        }
         self.send();
     }
 
