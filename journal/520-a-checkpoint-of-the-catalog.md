@@ -1,0 +1,64 @@
+# A checkpoint of the catalog
+
+This replaces "why nothing is stored" in [288](288-the-catalog-from-the-wal.md).
+
+## The problem
+
+Every connection began by polling the catalog, and could not stop while a transaction was open that had begun before it.
+Polling cannot prove a new partition's rows, so that was copied, and the copy waited for the job that was loading it. Beside
+5,000 tables, every fault of the decoder or the source had a partitioned table refused until the job committed.
+
+## What is stored
+
+The follower whole, at the end of one record: the committed rows, each open transaction's overlay, the tuples of changed pages,
+the open subtransactions, and the judge's texts. The next session reads from there. Up to the stream's last commit only the
+rows catch up, since the tables have those commits already.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| The tuples | Rebuild them from the source's redo point, or store them | Stored. Rebuilding reads up to `max_wal_size` again, which was about half of the 336 to 1,305 MB that a fault cost |
+| Where it travels | In the stream, or on a link between the decoders | The link. Replicas have no use for tuples, and a commit would queue behind them. The price: a lone decoder that loses its disk polls once |
+| Whole or differences | A log of patches, or pieces named by their hashes | Pieces, cut where the keys say. An unchanged piece is neither written nor sent, and there is no base to lose |
+| Which stream it fits | The last term, or a mark in the stream's catalog | The mark, `follows_wal_since`. A term changes with each failed attempt to connect. Any session that polls clears the mark, and that voids the partner's files too |
+| Which history it fits | Up to the proved last commit, or a proof of its own | Its own: it stands at a commit record, whose time the next session compares. With no commit for 200 ms it stands anywhere, and serves only that run of the server |
+| Keeping its WAL | Hold the slot at its place, or in its segment | The segment, since the server removes only whole ones. An idle source's slot then reaches the end as before |
+
+Committing a message to have a record to stand at was rejected. With `archive_timeout`, each switch of the WAL would cause a
+commit, and each commit the next switch.
+
+## Rows that are read again
+
+The second cursor reads an old job's rows while the follower is far ahead, and the job may have altered its table since.
+
+- **Its latest overlay** would do for most, but a later rollback could then make wrong what had been sent.
+- **A second follower** for that cursor is exact only from the checkpoint on, and a job with no bookmark begins before that.
+- **A log of each open transaction's catalog writes** was chosen. The cursor replays it up to each row. The logs share half a share
+  of the budget, and a job whose log has been folded has its changed tables copied.
+
+## Excluded values
+
+The catalog has them only as defaults. Expressions in `pg_attrdef` are now blanked as passwords are. Stored defaults of columns
+that replicas lack are left out of the rows, the overlays and the logs, and their tuples are dropped. A follower that needs one
+is lost, as after any gap. The first version kept the default of an excluded column that had yet to commit, because its table had
+no excluded column so far. The test found that.
+
+The stream's own catalog and the mirror [still have such defaults](bugs/copies-of-excluded-values-reach-the-disks.md).
+
+## Traps
+
+- Below `wal_level = logical` no record names a subtransaction's parent. A poller never cared. Now a commit that lists a
+  subtransaction which was taken for a transaction loses the follower.
+- A promoted standby logs images against its last restart point. Tuples are kept for one more checkpoint of the source's.
+- The last session may have ended while replicas passed over a change of a view. So each session still holds them until its
+  first reading of the overrides, whose cost grows with views and functions, and not with tables.
+
+@MEASURED@
+## What is left
+
+- A session with no checkpoint still polls as a mode. Making that one counted step needs the reseeding of a first start beside
+  open transactions, and of a standby, whose snapshots list none. Nothing of the poller has been deleted.
+- The standby decoder has the checkpoint on its disk, and not in memory, and holds no logins. Restoring judges no table, but
+  works out every table's rights once.
+- After a restart of the source the second cursor is dropped as soon as no old transaction proves to be open. Its sender is
+  still started, and fills the socket's buffers.
+- The mirror is read whole by each session, and the catalog's rows are not counted against `--memory`.
