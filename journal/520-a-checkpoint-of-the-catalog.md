@@ -1,5 +1,7 @@
 # A checkpoint of the catalog
 
+- **Topic:** Behind PostgreSQL
+
 This replaces "why nothing is stored" in [288](288-the-catalog-from-the-wal.md).
 
 ## The problem
@@ -52,7 +54,22 @@ The stream's own catalog and the mirror [still have such defaults](bugs/copies-o
 - The last session may have ended while replicas passed over a change of a view. So each session still holds them until its
   first reading of the overrides, whose cost grows with views and functions, and not with tables.
 
-@MEASURED@
+## Measured
+
+One run, of a quick build on a machine that was six times oversubscribed, so the counts say more than the times. It had 500 tables,
+200 transactions a second, bursts of 10 migrations a second, an open job of 100,000 rows, and a load of a new partition that began
+with the fault. Every table agreed with the source afterwards.
+
+| Fault | Lag under 1 s after | Worst lag | Copies | Refusals | From the oldest WAL that was asked for |
+|---|--:|--:|--:|--:|--:|
+| Decoder killed | 0.4 s | 0.4 s | 0 | 0 | 15 MB |
+| Source restarts | 0.4 s | 0.4 s | 0 | 0 | 68 MB |
+| Failover | 2.9 s | 2.8 s | 0 | 0 | 67 MB |
+
+The last two figures are the dead job's, whose sender is started and then dropped. After the failover the decoder streamed at 0.7 s,
+and the next two seconds are not explained. Queries of the system tables still waited up to 5 s for the mirror.
+Nothing was measured at 5,000 or 50,000 tables.
+
 ## What is left
 
 - A session with no checkpoint still polls as a mode. Making that one counted step needs the reseeding of a first start beside
