@@ -1,6 +1,7 @@
 # The catalog's rows, from the WAL
 
 - **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [520](520-a-checkpoint-of-the-catalog.md), which stores the follower.
 
 ## The problem
 

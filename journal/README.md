@@ -246,7 +246,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [238](238-positions-that-name-their-history.md) Positions that name their history
 - [239](239-keeping-lost-commits.md) Keeping what may be the last copy of lost commits
 - [263](263-one-form-for-catalog-changes.md) One form for changes of the catalog
-- [288](288-the-catalog-from-the-wal.md) The catalog's rows, from the WAL
+- [288](288-the-catalog-from-the-wal.md) The catalog's rows, from the WAL *(superseded)*
 - [289](289-commits-that-wait-for-nothing.md) Commits that wait for nothing
 - [293](293-judging-tables-in-rust.md) Tables are judged in Rust, over the catalog's rows
 - [294](294-a-cheap-poller.md) A poller that costs the same in any catalog
@@ -267,6 +267,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [371](371-what-ranges-left-open.md) What copies in ranges had left open
 - [385](385-beside-the-translator.md) Work beside the translator's thread
 - [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
+- [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
 
 ## Security
 
