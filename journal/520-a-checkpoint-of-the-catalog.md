@@ -79,3 +79,10 @@ Nothing was measured at 5,000 or 50,000 tables.
 - After a restart of the source the second cursor is dropped as soon as no old transaction proves to be open. Its sender is
   still started, and fills the socket's buffers.
 - The mirror is read whole by each session, and the catalog's rows are not counted against `--memory`.
+- `recovery::a_fresh_copy_that_ends_amid_migrations_makes_no_replica_ready_or_fresh_before_it_shows` did not end, in its one run. It
+  restores no checkpoint. The decoder handed over amid an endless loop of `CREATE VIEW` and `DROP VIEW`, and fell ever further behind.
+  For 3,000 such pairs a quick build of this took 3.8 and 4.0 s of processor time, and the source 3.2 and 2.8. The shipped build
+  of 794afb5a took 2.0 against 2.3. How much of that difference is the build's, and how much the log of writes', was not measured.
+- A test that restarts a decoder now meets a checkpoint or not, by chance. One that is about polling must call
+  `kill_and_lose_catalog`. Only `wal`, `recovery`, `lasting_exclusions`, `untold_changes`, `short_lived`, `old_transactions`, `standbys`,
+  `budgets`, `upheaval`, `takeover`, `restores` and `failover` have been run.
