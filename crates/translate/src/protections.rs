@@ -1,35 +1,15 @@
-//! All that a stream keeps off the replicas. It is a part of the [`Catalog`](super::Catalog) that must outlive the stream, so
-//! it is also a file beside that, and a row in every replica's store.
+//! Works out a stream's [`Protections`]: the tables and columns that exclusions have named, whatever they are called now.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_types::settings::DatabaseSettings;
-use freshet_types::{Change, Format, Malformed, Op};
+use freshet_types::protections::WHOLE_TABLE;
+pub use freshet_types::protections::{KeptOff, Protections};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::choices::Choices;
-use super::pgoutput::Oid;
-use super::schema::{ColumnNumber, TableSchema};
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Protections {
-    pub choices: Choices,
-    pub kept_off: KeptOff,
-    /// That of the [lineage](super::lineage::Lineage). By this a decoder that has no stream knows that nothing can have been lost.
-    pub server_start: Option<String>,
-}
-
-/// What earlier schemas have decided about columns, whatever their tables are called now.
-///
-/// An excluded column has the name under which it was excluded. An empty name, which no column can have, marks
-/// a column that is replicated although the flags exclude one of its name from another table.
-///
-/// An excluded table is listed as its column 0, with its [`Exclusion`] as text.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeptOff(pub BTreeMap<(Oid, ColumnNumber), String>);
-
-const WHOLE_TABLE: ColumnNumber = 0;
+use super::pgoutput::{Oid, SourceXid};
+use super::schema::TableSchema;
 
 /// The tables that `--exclude` has named, whatever they are called now, each with that entry of the flag.
 ///
@@ -44,8 +24,32 @@ struct Remembered {
     is_saved: bool,
 }
 
+/// What the judge that feeds the stream has decided about columns so far. The catalog's mirror goes by this.
+#[derive(Default)]
+pub struct ExcludedColumns(Mutex<KeptOff>);
+
+impl ExcludedColumns {
+    /// The columns as of the last judgement.
+    pub fn latest(&self) -> KeptOff {
+        self.0.lock().clone()
+    }
+
+    pub(crate) fn note(&self, table: Oid, columns: &KeptOff) {
+        replace_columns(&mut self.0.lock(), table, columns);
+    }
+}
+
+/// Digests of a table's name, of its first column's row, and of its [tenure](tenure_mark). One migration seldom changes all.
+pub(crate) type Marks = [u32; 3];
+
+/// A digest that stays the same only while a table keeps its name all the time. A rename or a move writes the table's
+/// row type, and so does a new owner.
+pub fn tenure_mark(schema: Oid, table: &str, row_type_writer: SourceXid) -> u32 {
+    xxh3_64(format!("{schema} {row_type_writer} {table}").as_bytes()) as u32
+}
+
 /// So many of a table's latest marks are kept.
-const MARKS_MAX: usize = 16;
+const MARKS_MAX: usize = 24;
 /// A restore may bring a dropped table back, so the latest of those are remembered too.
 const DROPPED_MAX: usize = 1000;
 
@@ -54,7 +58,7 @@ const DROPPED_MAX: usize = 1000;
 struct Exclusion {
     /// The entry of `--exclude` that has named it.
     flag: String,
-    /// Digests of the names and the first columns that it has been seen with.
+    /// The latest [`Marks`] that it has been seen with.
     marks: Vec<u32>,
     /// It has been dropped, or the source has lost commits. Its oid may now be a stranger's, which has none of the marks.
     is_in_doubt: bool,
@@ -113,6 +117,11 @@ impl ExcludedTables {
         self.0.lock().tables.iter().filter(|(_, it)| it.flag == flag && !it.is_in_doubt).map(|(&oid, _)| oid).collect()
     }
 
+    /// Whether an excluded table has been seen with this mark.
+    pub fn has_mark(&self, table: Oid, mark: u32) -> bool {
+        self.0.lock().tables.get(&table).is_some_and(|known| known.marks.contains(&mark))
+    }
+
     /// Notes that this entry of `--exclude` may have named a table while no judge looked.
     pub fn suspect(&self, table: Oid, flag: &str) {
         let exclusion = || Exclusion { flag: flag.into(), marks: Vec::new(), is_in_doubt: false };
@@ -122,7 +131,7 @@ impl ExcludedTables {
     }
 
     /// The entry of `--exclude` that has once named the table with this oid and these marks.
-    pub(crate) fn flag_of(&self, table: Oid, marks: impl FnOnce() -> [u32; 2]) -> Option<String> {
+    pub(crate) fn flag_of(&self, table: Oid, marks: impl FnOnce() -> Marks) -> Option<String> {
         let known = self.0.lock().tables.get(&table).cloned()?;
         // One with no marks has only just come under suspicion, on the source as it is now.
         (!known.is_in_doubt || known.marks.is_empty() || marks().iter().any(|mark| known.marks.contains(mark)))
@@ -130,7 +139,7 @@ impl ExcludedTables {
     }
 
     /// Notes that a table is excluded. Returns whether its first mark is new.
-    pub(crate) fn note(&self, table: Oid, flag: &str, marks: [u32; 2]) -> bool {
+    pub(crate) fn note(&self, table: Oid, flag: &str, marks: Marks) -> bool {
         let mut remembered = self.0.lock();
         let former = remembered.tables.remove(&table);
         let mut all = former.as_ref().map(|it| it.marks.clone()).unwrap_or_default();
@@ -160,57 +169,28 @@ impl ExcludedTables {
     }
 }
 
-impl KeptOff {
-    /// Keeps only the tables. A catalog's own schemas tell of its columns.
-    pub fn forget_columns(&mut self) {
-        self.0.retain(|&(_, column), _| column == WHOLE_TABLE);
-    }
-
-    /// The same account of the columns alone.
-    pub fn without_tables(mut self) -> KeptOff {
-        self.0.retain(|&(_, column), _| column != WHOLE_TABLE);
-        self
-    }
-
-    /// What these schemas show. `choices` says which names are of interest in columns that are not excluded.
-    pub fn among<'a>(tables: impl Iterator<Item = &'a TableSchema>, choices: &Choices) -> KeptOff {
-        let named_with_table = choices.excluded_columns.iter().filter(|it| !it.table.is_empty());
-        let names: BTreeSet<&String> = named_with_table.map(|it| &it.column).collect();
-        let mut kept_off = KeptOff::default();
-        for table in tables {
-            // The clone is unpacked, so the catalog's own columns stay small.
-            let sent = (table.columns.has_excluded() || !names.is_empty()).then(|| table.columns.clone());
-            let computed = table.computed.iter().map(|(column, _)| column);
-            for column in sent.iter().flat_map(|it| it.iter()).chain(computed) {
-                if column.is_excluded {
-                    kept_off.0.insert((table.oid, column.number), column.name.clone());
-                } else if names.contains(&column.name) {
-                    kept_off.0.insert((table.oid, column.number), String::new());
-                }
-            }
-        }
-        kept_off
-    }
-
-    /// Adds a later account. A column that either of the two excludes stays excluded.
-    pub fn merge(&mut self, later: KeptOff) {
-        for (column, name) in later.0 {
-            if !name.is_empty() || !self.0.contains_key(&column) {
-                self.0.insert(column, name);
+/// The columns that these schemas keep off. `choices` says which names are of interest in columns that are not excluded.
+pub fn kept_off_among<'a>(tables: impl Iterator<Item = &'a TableSchema>, choices: &Choices) -> KeptOff {
+    let named_with_table = choices.excluded_columns.iter().filter(|it| !it.table.is_empty());
+    let names: BTreeSet<&String> = named_with_table.map(|it| &it.column).collect();
+    let mut kept_off = KeptOff::default();
+    for table in tables {
+        // The clone is unpacked, so the catalog's own columns stay small.
+        let sent = (table.columns.has_excluded() || !names.is_empty()).then(|| table.columns.clone());
+        let computed = table.computed.iter().map(|(column, _)| column);
+        for column in sent.iter().flat_map(|it| it.iter()).chain(computed) {
+            if column.is_excluded {
+                kept_off.0.insert((table.oid, column.number), column.name.clone());
+            } else if names.contains(&column.name) {
+                kept_off.0.insert((table.oid, column.number), String::new());
             }
         }
     }
+    kept_off
 }
 
-impl Protections {
-    pub fn to_change(&self) -> Vec<u8> {
-        let (mut change, row) = (Vec::new(), &Format::PROTECTIONS.encode(self));
-        let (table, key) = (DatabaseSettings::TABLE, DatabaseSettings::PROTECTIONS_KEY);
-        Change { op: Op::Update, table, key, row }.encode(&mut change);
-        change
-    }
-
-    pub fn from_row(row: &[u8]) -> Result<Protections, Malformed> {
-        Format::PROTECTIONS.decode(row).ok_or(Malformed("the stream's protections do not decode"))
-    }
+/// Puts a new account of one table's columns in the place of the last.
+pub(crate) fn replace_columns(all: &mut KeptOff, table: Oid, columns: &KeptOff) {
+    all.0.extract_if((table, 0)..=(table, u16::MAX), |_, _| true).for_each(drop);
+    all.0.extend(columns.0.clone());
 }

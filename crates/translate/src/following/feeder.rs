@@ -307,7 +307,7 @@ impl Feeder {
     /// Whether anything is kept off the replicas, by the committed catalog or in an open transaction's view.
     pub(crate) fn keeps_anything_off(&self, open: Option<View>) -> bool {
         let Some(judge) = self.judge() else { return true };
-        open.into_iter().chain([self.follower.view()]).any(|view| judge.at(view).may_have_private_rows())
+        open.into_iter().chain([self.follower.view()]).any(|view| judge.at(view).may_hide_rows())
     }
 
     /// The chosen table whose rows an open transaction puts in this file, in that transaction's view.

@@ -11,6 +11,7 @@ use freshet_translate::{Question, Translator};
 use super::{Feed, Opening, Started};
 use crate::Result;
 use crate::session::Session;
+use crate::session::sender_crashes::ServerRun;
 use crate::session::translation::Translation;
 use crate::walsender::xact_status;
 
@@ -22,7 +23,9 @@ struct PgoutputFeed {
 pub(super) async fn start<'a>(mut opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
     let (poller, currency) = opening.start_poller(to).await?;
     let (Opening { mut slot, confirmed, .. }, Session { source, status, .. }) = (opening, to.session);
-    status.slot.sender_room.give(&mut slot.connection, source, slot.holder).await?;
+    let giving_room = status.slot.sender_room.give(&mut slot.connection, source, slot.holder);
+    let ((), run) = tokio::try_join!(giving_room, ServerRun::find(&mut to.outlet.sql))?;
+    status.sender_crashes.admit(run, to.translator.log.source_position().passed)?;
     let sender = slot.start(to.translator.resume_at(confirmed), status.sender_failures.allow_streaming()).await?;
     let (reading_catalog, before_mirror) = (Box::pin(poller.run()), Box::pin(async {}));
     Ok(Started { feed: Box::new(PgoutputFeed::default()), sender, currency, reading_catalog, before_mirror })
