@@ -111,6 +111,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [091](091-working-ahead.md) Helpers that nobody waits for
 - [184](184-admission-control.md) Large transactions get what small ones leave
 - [185](185-two-pools-of-sessions.md) Two pools of threads for sessions
+- [480](480-a-backup-replays-history.md) A backup replays the growth of tables
 
 ## Small transactions' speed
 
@@ -169,6 +170,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [349](349-holding-an-answer-back.md) Holding an answer back until its first plan cannot fail
 - [350](350-operators-that-spill.md) Operators that spill, and one hash table for all partitions
 - [420](420-a-third-plan.md) A third plan, and three differences that stay
+- [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
 
 ## Memory
 
@@ -266,6 +268,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [370](370-a-fresh-copy-over-a-long-link.md) A fresh copy over a long link
 - [371](371-what-ranges-left-open.md) What copies in ranges had left open
 - [385](385-beside-the-translator.md) Work beside the translator's thread
+- [450](450-the-ordinary-failover.md) The ordinary failover
+- [451](451-who-confirms-a-wait.md) Who confirms a wait
+- [460](460-rows-must-add-up.md) A table's rows must add up
 - [470](470-tables-whose-rows-lie-elsewhere.md) Tables whose rows lie elsewhere
 - [471](471-a-brake-on-a-sender-that-crashes.md) A brake on a sender that crashes
 - [473](473-rights-of-any-size.md) Rights of any size
@@ -285,6 +290,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [334](334-row-security.md) 334: Row security
 - [335](335-the-sources-passwords.md) 335: The source's passwords
 - [472](472-a-table-in-doubt-stays-off.md) A table in doubt stays off
+- [490](490-login-triggers.md) Login triggers
+- [491](491-revoked-functions-and-closed-schemas.md) Revoked functions and closed schemas
 
 ## Operation
 
@@ -344,6 +351,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [446](446-a-stricter-oracle.md) A stricter oracle
 - [500](500-one-queue-for-all-tests.md) One queue for all tests
 - [505](505-failures-by-chance.md) Why tests failed by chance
+- [510](510-lists-that-write-themselves.md) Lists that write themselves, and a README that leads with a gain
 
 ## Accounts
 

@@ -10,14 +10,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a standby that replays from an archive, a commit could be applied twice](archive-fed-standby-can-double-a-commit.md)
 - Fixed: [A backup changed the meaning of two kinds of view](backup-changes-views-silently.md)
 - Fixed: [A backup took the later columns out of a view of whole rows](backup-narrows-a-view-of-whole-rows.md)
-- **Open:** [A backup can take later columns out of a whole row, in a view that has a `*` too](backup-narrows-a-whole-row-beside-a-star.md)
-- **Open:** [A backup can take a later column out of a whole row, if the view uses that name elsewhere](backup-narrows-a-whole-row-with-no-star.md)
+- Fixed: [A backup can take later columns out of a whole row, in a view that has a `*` too](backup-narrows-a-whole-row-beside-a-star.md)
+- Fixed: [A backup can take a later column out of a whole row, if the view uses that name elsewhere](backup-narrows-a-whole-row-with-no-star.md)
 - Fixed: [A backup of a `bpchar[]` column loaded nothing](backup-of-a-bpchar-array-loads-nothing.md)
 - Fixed: [A new column made a row too long for any backup to be loaded](backup-of-a-grown-row-loads-nothing.md)
 - Fixed: [A backup of a row that prints very long loaded nothing](backup-of-a-long-printed-row-loads-nothing.md)
 - Fixed: [A backup succeeded, and loaded nothing, because two views were out of order](backup-succeeds-but-does-not-load.md)
 - Fixed: [A backup with a broken view succeeded, and loaded nothing](backup-with-a-broken-view-loads-nothing.md)
 - Fixed: [After a change from `--read wal` to `pgoutput`, the decoder takes another subscriber's slot of its name](change-of-front-end-takes-a-subscribers-slot.md)
+- Fixed: [Rows were lost when a new C library let a key in twice](changed-collation-repeats-keys.md)
 - Fixed: [A replica that stops within a second of giving up a table's rows for a copy keeps none of them](clean-stop-just-after-a-halt-drops-the-last-copy.md)
 - Fixed: [Rows and columns of a table from single-user mode never arrived](column-added-to-a-single-user-table-never-arrives.md)
 - Fixed: [A column that was dropped after `CLUSTER` broke its table](column-dropped-after-cluster-breaks-its-table.md)
@@ -39,15 +40,16 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A dump had rows that its own constraints forbade](dump-has-rows-that-its-constraints-forbid.md)
 - Fixed: [For a few seconds after the source's first large object, a dump succeeds without it](dump-lacks-a-new-large-object.md)
 - Fixed: [A replica said that there were no large objects, and a dump succeeded without them](dump-lacks-large-objects.md)
-- **Open:** [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](dump-misses-a-short-lived-large-object.md)
+- Fixed: [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](dump-misses-a-short-lived-large-object.md)
 - **Open:** [A dump misses a `setval` that goes back by less than a second's values](dump-misses-a-small-backward-setval.md)
+- Fixed: [`pg_dump` of a replica left out the rows of unlogged tables in silence](dump-skips-unlogged-rows.md)
 - Fixed: [Rows were lost if repeated keys were deleted after their index was switched on again](duplicates-removed-after-a-failed-reindex-lose-rows.md)
 - Fixed: [Behind an emptied decoder, a lone voter on an old disk acknowledged writes though a replica was ahead](emptied-decoder-hides-an-old-disk.md)
 - Fixed: [After a switchover and back, commits never arrived, or our sender crashed the source](failback-loses-commits-made-meanwhile.md)
 - Fixed: [Updates that took turns by `FOR UPDATE` on a parent row were lost](for-update-misses-last-holder.md)
 - Fixed: [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
 - Fixed: [Held rows could push out the keys that guard a `COPY` against a delete](held-rows-push-out-the-keys-of-a-copy.md)
-- **Open:** [Rows are lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](index-switched-off-and-replaced-unseen-loses-rows.md)
+- Fixed: [Rows were lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](index-switched-off-and-replaced-unseen-loses-rows.md)
 - Fixed: [Rows were lost if an index was switched off and on by hand while the decoder polled or was down](index-switched-off-between-readings-loses-rows.md)
 - Fixed: [Rows were lost if a load cleared `indisunique`, or `indisvalid` together with `indisready`](index-switched-off-by-other-flags-loses-rows.md)
 - Fixed: [A job was lost when another was resumed](job-is-lost-when-another-resumes.md)
@@ -78,7 +80,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A portal took its snapshot at its first Execute, and so showed its transaction's later writes](portal-takes-its-snapshot-late.md)
 - Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](prepared-savepoint-older-than-the-slot-is-lost.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](promotion-during-a-copy-loses-a-prepared-job.md)
-- **Open:** [Rows are lost if an index is rebuilt while `indisunique` is cleared](reindex-while-not-unique-loses-rows.md)
+- Fixed: [Rows were lost if an index is rebuilt while `indisunique` is cleared](reindex-while-not-unique-loses-rows.md)
 - Fixed: [Rows were lost if one transaction truncated or altered a table, and loaded repeated keys with its index switched off by hand](reload-with-its-index-switched-off-loses-rows.md)
 - Fixed: [A reloaded table was empty after a restart of the decoder](reloaded-table-is-empty-after-a-restart.md)
 - Fixed: [Two remedies of `source check` made a superuser, or emptied another subscriber](remedies-do-harm.md)
@@ -96,7 +98,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A slot that was moved to between the lost commit and the next landmark hid a restore, for good](slot-moved-a-little-hides-a-restore.md)
 - Fixed: [`source remove` dropped another subscriber's slot](source-remove-drops-a-subscribers-slot.md)
 - Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](standbys-landmark-hides-a-restore.md)
-- **Open:** [Rows are lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
+- Fixed: [Rows were lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
 - Fixed: [A table that was made in single-user mode never changed](table-made-in-single-user-mode-never-changes.md)
 - Fixed: [A change of the catalog while the slot was being made lost a table's later rows](table-published-while-the-slot-is-made-loses-commits.md)
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
@@ -104,7 +106,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](upgrade-breaks-a-view-and-every-backup.md)
-- **Open:** [Rows are lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
+- Fixed: [Rows were lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
 - Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](vacuum-full-makes-an-unsound-index-a-key.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](verify-destroys-a-table-on-the-source.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](voters-on-old-disks-lead-until-a-follower-calls.md)
@@ -112,6 +114,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With `--read wal`, commits were skipped after a restore of the source, or the decoder was stuck](wal-restored-source-skips-commits.md)
 - Fixed: [A write by key read its row from the newest commits and its subqueries from an older snapshot](write-by-key-sees-half-a-commit.md)
 - Fixed: [A waiting write took a new row for the deleted one that had had its key](write-takes-new-row-for-old.md)
+- Fixed: [A wrong LSN from `pg_logical_emit_message` hid a restore](wrong-lsn-of-a-message-hides-a-restore.md)
 
 ## Wrong answers
 
@@ -122,9 +125,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A cast to an array of `name` or `"char"` was one to `text[]`](array-of-names-is-not-cut.md)
 - **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
 - Fixed: [An array of text that met an array of names kept the database's collation](array-of-text-beside-names-keeps-its-collation.md)
-- **Open:** [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
+- Fixed: [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bare-lsn-of-another-running-history-passes.md)
-- **Open:** [A call of a quoted literal runs a function, where the source casts to a domain of that name](call-by-a-domains-name-is-not-taken-for-a-cast.md)
+- Fixed: [A call of a quoted literal runs a function, where the source casts to a domain of that name](call-by-a-domains-name-is-not-taken-for-a-cast.md)
 - Fixed: [`CASE` guarded nothing in a join with no equality](case-in-a-join-guards-nothing.md)
 - Fixed: [A CASE with a dozen branches of subqueries was refused](case-of-a-dozen-subqueries-is-refused.md)
 - Fixed: [A short-lived cast could leave the count of index entries as it was](cast-hides-in-the-count-of-entries.md)
@@ -136,7 +139,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - Fixed: [`source check` passed sources that the decoder cannot follow](check-passes-what-cannot-start.md)
 - Fixed: [A restore that also set the clock back could hide the loss of a commit that had a replication origin](clock-set-back-hides-a-restore.md)
-- **Open:** [A query with no table may name a collation in a closed schema](collation-in-a-closed-schema-passes-with-no-table.md)
+- Fixed: [A query with no table may name a collation in a closed schema](collation-in-a-closed-schema-passes-with-no-table.md)
 - Fixed: [An outer column that only a subquery's subquery used was overlooked](column-in-a-subquery-of-a-subquery-is-missed.md)
 - Fixed: [A computed column of a view failed for a row that a join drops](column-of-a-view-fails-for-a-row-that-is-dropped.md)
 - Fixed: [`FETCH`, `EXECUTE` and `SHOW ALL` ignored their portal's row limit](commands-ignore-a-row-limit.md)
@@ -179,7 +182,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](failed-session-hides-a-restore.md)
 - Fixed: [A failover that lost commits went unnoticed while a copy of all tables was pending](failover-during-a-pending-copy-hides-lost-commits.md)
 - Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](failover-inside-a-record-costs-a-copy.md)
-- **Open:** [Replicas show commits that a failover loses, if the promoted standby was five seconds behind](failover-loses-commits-that-replicas-showed.md)
+- **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
 - Fixed: [Comparing a date past the year 294276 with a timestamp was `22008`](far-date-cannot-be-compared-with-a-timestamp.md)
 - Fixed: [Finding no row violated a `NOT NULL` domain](finding-no-row-violates-a-not-null-domain.md)
 - Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](followed-row-fails-under-read-committed.md)
@@ -190,6 +193,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [As a fresh copy ended, a replica said that its tables did not exist](fresh-copy-is-ready-before-it-shows.md)
 - Fixed: [A decoder or a replica with a full disk took no notice of a restore](full-disk-hides-a-restore.md)
 - Fixed: [A decoder with a full disk took no notice of a restore if its source was a standby](full-disk-hides-a-restore-of-a-standby.md)
+- Fixed: [A function that had waited past `CREATE OR REPLACE` called the old body](function-calls-an-old-body-after-its-wait.md)
 - Fixed: [A function did not cut a `name` or a `"char"`](function-does-not-cut-a-name-or-a-char.md)
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
@@ -203,11 +207,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
+- Fixed: [A handler did not run for an error that the source has in planning](handler-misses-an-error-of-planning.md)
 - Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](handler-that-only-logs-the-message-is-refused.md)
+- Fixed: [A function that ignores a set-returning argument gave three rows for one](ignored-set-argument-gives-extra-rows.md)
 - Fixed: [A setting that a function in an index had changed spoiled the copied values](index-function-changes-copied-values.md)
 - Fixed: [An index on an expression with 0 served one with -0](index-is-taken-for-an-expression-with-minus-zero.md)
 - Fixed: [An index on a function was built in UTC](index-on-a-function-is-built-in-utc.md)
-- **Open:** [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
+- Fixed: [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [An inlined `BETWEEN` drew its argument twice](inlined-between-draws-its-argument-twice.md)
 - Fixed: [An ISO interval differed by a microsecond](iso-interval-is-rounded-otherwise.md)
@@ -229,13 +235,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A leading `set_config` reached an aggregate too early](leading-set-config-reaches-an-aggregate-too-early.md)
 - Fixed: [A deposed leader answered stale reads if its `--election-timeout` was longer than the others'](lease-outlasts-the-others-timeout.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](limited-cancel-query-is-refused.md)
+- Fixed: [`char(3) IN ('a'::name, ' ')` gave a row too many](list-of-a-name-and-a-character-gives-an-extra-row.md)
 - Fixed: [A literal beside an array of a domain was not rounded](literal-beside-an-array-of-a-domain.md)
+- Fixed: [`LOCK TABLE` needed no grant](lock-table-needs-no-grant.md)
 - Fixed: [A setting in a login's options kept its backslashes](login-options-keep-their-backslashes.md)
 - Fixed: [A lone `OUT` parameter of a row type was its first field](lone-out-parameter-of-a-row-type-is-its-first-field.md)
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
 - Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](long-names-ignore-the-encoding.md)
 - Fixed: [Replicas showed lost commits for 30 s more if the active decoder was lost with the primary](lossy-failover-with-a-decoder-lost-shows-lost-commits.md)
-- **Open:** [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
+- Fixed: [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
 - Fixed: [A kept call ran a body that a restore had lost](lost-function-still-runs-after-a-restore.md)
 - Fixed: [A lost migration showed for as long as the fresh copy lasted](lost-migration-is-shown-during-the-fresh-copy.md)
 - Fixed: [A materialized view did not hide a view of its name](materialized-view-does-not-hide-a-view.md)
@@ -300,9 +308,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Values of `regconfig` were shown under another name, and a deleted row stayed](regconfig-values-go-wrong.md)
 - Fixed: [A pattern ignored case by the ICU locale's rules](regex-ignores-case-by-the-icu-locales-rules.md)
 - **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
+- **Open:** [A key that a broken index lets in twice shows as one row, until the replica next counts its table](repeated-key-is-folded-until-the-next-count.md)
 - Fixed: [A subquery that was repeated as a key was not taken for it](repeated-subquery-is-not-taken-for-its-key.md)
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
 - Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](replica-goes-back-to-the-old-primary.md)
+- Fixed: [With `pgoutput`, a replica showed a commit of whose record the standby had only half](replica-shows-a-commit-of-which-the-standby-has-half.md)
 - Fixed: [A replica that waited for room, with no transaction open, heard of no restore](replica-that-waits-for-room-hears-nothing.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](replicas-go-back-when-the-followed-standby-is-down.md)
 - Fixed: [A report is refused if its view reads a table whose every column is excluded](report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
@@ -310,6 +320,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restore from a dump goes unnoticed if the URL names a second host](restore-from-a-dump-goes-unnoticed-with-two-hosts.md)
 - Fixed: [A restore of the source that lost only a migration went unnoticed](restore-that-loses-only-a-migration-goes-unnoticed.md)
 - Fixed: [After a restore with no slot, replicas showed lost commits though the decoder had connected](restored-source-lost-commits-still-shown.md)
+- Fixed: [A restored voter did not refuse a position that the restore had lost](restored-voter-does-not-refuse-a-lost-position.md)
 - Fixed: [`width_bucket`, `corr`, intervals and `to_char` gave another version's results](results-of-other-versions.md)
 - Fixed: [A resumed reload doubled the rows whose keys it changed](resumed-reload-doubles-rekeyed-rows.md)
 - Fixed: [`RETURN QUERY` lost its rows before a caught error](return-query-loses-its-rows-before-a-caught-error.md)
@@ -317,7 +328,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A returned row was printed in the function's time zone](returned-row-is-printed-in-the-functions-time-zone.md)
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
-- **Open:** [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
+- Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
 - **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
 - **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
@@ -327,6 +338,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row could take a long value of another table](row-takes-the-long-value-of-another-table.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
+- **Open:** [With `pgoutput`, rows that `CLUSTER` drops through a broken index stay on replicas](rows-that-cluster-drops-stay-on-replicas.md)
 - **Open:** [Rows that PostgreSQL's `CLUSTER` loses stay on replicas](rows-that-cluster-loses-stay-on-replicas.md)
 - Fixed: [Rows with an `interval(3)` were refused](rows-with-an-interval-of-a-precision-are-refused.md)
 - Fixed: [A safe cast was refused for the word `unknown`](safe-cast-fails-for-the-word-unknown.md)
@@ -347,13 +359,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`set_config` of a subquery was refused beside `LIMIT 1`](set-config-of-a-subquery-with-limit-is-refused.md)
 - **Open:** [`set_config` of `quote_all_identifiers` is refused beside any column](set-config-of-quoting-is-refused-beside-a-table.md)
 - Fixed: [A setting in the server's files passed for unset](setting-in-unread-files-passes-for-unset.md)
+- Fixed: [`current_setting` gave a function's `SET` clause as it was written](setting-of-a-function-is-shown-as-written.md)
 - Fixed: [A short answer had no second plan if a join's condition was more than equalities](short-answer-of-some-joins-has-no-second-plan.md)
 - Fixed: [Behind a standby, a cast whose transaction was open during a reading could come and go unseen](short-lived-cast-unseen-on-a-standby.md)
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](short-lived-type-can-go-unseen.md)
 - Fixed: [`id>-1` was refused](sign-after-an-operator-is-refused.md)
+- Fixed: [A primary that died in silence made replicas show commits that its standby lacked](silent-primary-makes-replicas-show-lost-commits.md)
 - Fixed: [Replicas apply the policies of a table from single-user mode, which the source ignores](single-user-tables-policy-is-applied-only-by-replicas.md)
 - Fixed: [Eighteen rare forms gave another answer than the source's](small-differences.md)
-- **Open:** [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)
+- Fixed: [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](some-invalid-statements-are-answered.md)
 - Fixed: [A literal that its arm of a `UNION` sorts by took the other arm's type](sorted-literal-takes-the-other-arms-type.md)
 - Fixed: [A sorted `RETURN QUERY` lost the rows before a caught error](sorted-return-query-loses-rows-before-a-caught-error.md)
 - Fixed: [The source's own `==`, `count` and `date` were taken for built-in ones](source-definitions-go-unnoticed.md)
@@ -378,6 +392,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A write's subquery took an inner table for the written row's column of the same name](subquery-takes-a-table-for-the-rows-column.md)
 - Fixed: [After its machine was suspended, an old leader or a replica answered stale reads](suspended-machine-answers-stale.md)
 - Fixed: [With `pgoutput`, a table of another access method went stale, or refused inserts on the source](table-of-another-method-goes-stale.md)
+- Fixed: [`pg_trgm.similarity_threshold` was not taken from the server's file](threshold-of-similarity-in-the-servers-file-is-not-taken.md)
 - Fixed: [`avg` and `date_trunc` of a time were `42883`](time-is-not-taken-for-an-interval.md)
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](timeline-hides-a-restore.md)
 - Fixed: [`to_json` ignored an enum's own cast](to-json-ignores-an-enums-own-cast.md)
@@ -401,17 +416,18 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view's unread column needs the right to its function](unread-column-with-a-revoked-function-closes-its-view.md)
 - Fixed: [An unrelated migration aborted a report on a view](unrelated-migration-aborts-a-report-on-a-view.md)
 - **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
+- Fixed: [An unused window's keys were never computed](unused-windows-keys-are-not-computed.md)
 - Fixed: [An upgrade from 0.1.0 changed a view's meaning](upgrade-changes-a-views-meaning.md)
 - Fixed: [After an upgrade from 0.1.0, a view read a new system view in place of the user's table](upgrade-hides-a-table-behind-a-new-system-view.md)
 - Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](upgrade-turns-a-view-to-a-new-system-table.md)
 - Fixed: [A `USING` column of intervals did not count as its left table's column](using-column-of-intervals-is-not-its-left-column.md)
-- **Open:** [A variable's domain is looked up again after `SET ROLE`](variable-changes-its-domain-at-set-role.md)
+- Fixed: [A variable's domain is looked up again after `SET ROLE`](variable-changes-its-domain-at-set-role.md)
 - Fixed: [A variable ignored its domain's constraints](variable-ignores-its-domains-constraints.md)
 - Fixed: [A variable kept its domain's old constraints](variable-keeps-a-domains-old-constraints.md)
 - Fixed: [A variable lost its type's collation](variable-loses-its-types-collation.md)
 - Fixed: [A variable that is declared by a domain's name is refused](variable-of-a-checked-domain-is-refused.md)
 - Fixed: [A variable of a checked domain over `citext` was refused](variable-of-a-citext-domain-is-refused.md)
-- **Open:** [A variable may take its type from a table in a closed schema](variable-takes-its-type-from-a-closed-schema.md)
+- Fixed: [A variable may take its type from a table in a closed schema](variable-takes-its-type-from-a-closed-schema.md)
 - Fixed: [`verify` said that a replica agreed, having read another node](verify-compares-another-node.md)
 - Fixed: [`verify` condemned sound replicas once the table that a `regclass` names was renamed](verify-condemns-a-sound-replica.md)
 - Fixed: [A view kept the text that it had while two names were swapped](view-keeps-the-text-of-a-passing-name.md)
@@ -419,15 +435,16 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view renamed the keys of its JSON](view-renames-the-keys-of-its-json.md)
 - Fixed: [A view's function in `FROM` failed for rows that a report filters out](view-runs-its-lateral-for-rows-that-are-filtered-out.md)
 - Fixed: [A view with a column like `sales_2024` was refused](view-with-a-numbered-column-is-refused.md)
-- **Open:** [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](volatile-function-never-sees-a-later-commit.md)
+- Fixed: [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](volatile-function-never-sees-a-later-commit.md)
 - Fixed: [`voters remove` of a voter's other name succeeded, and removed nothing](voters-remove-by-another-name.md)
 - Fixed: [`WAIT FOR LSN` succeeded on a history that a restore had left](wait-for-lsn-across-a-fork.md)
 - Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](wait-for-lsn-between-two-restores.md)
 - Fixed: [The documented wait for one's own write missed an asynchronous commit](wait-for-lsn-misses-an-asynchronous-commit.md)
 - Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](wait-passes-behind-a-standby-of-a-restored-primary.md)
-- **Open:** [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
+- Fixed: [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed just after a promotion, while the old primary still ran](wait-passes-just-after-a-promotion-beside-the-old-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](wait-passes-on-a-lost-history.md)
+- Fixed: [`WAIT FOR LSN` passed on the old primary's word after its address had moved](wait-passes-on-the-old-primary-after-its-address-moves.md)
 - Fixed: [A write tested a wide row twice if it had to wait for it](waited-for-wide-row-is-tested-twice.md)
 - Fixed: [With `--read wal`, a database that was swapped back kept the other one's rows](wal-database-swapped-back-keeps-the-others-rows.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](waymark-hides-an-undone-restore.md)
@@ -450,6 +467,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A cursor kept the current_schema of its declaration](cursor-keeps-the-schema-of-its-declaration.md)
 - Fixed: [A cursor gave the rows of the tenant that was set at its DECLARE](cursor-keeps-the-tenant-of-its-declaration.md)
 - Fixed: [A cursor saw the pool's other queries after SET ROLE](cursor-sees-the-pools-queries-after-set-role.md)
+- Fixed: [A decoder's core dump had other databases' rows and password verifiers](decoder-dumps-core.md)
 - Fixed: [A superuser's decoder passed by the source's event triggers](decoder-passes-by-event-triggers.md)
 - **Open:** [A decoder that loses its disk and its slot, while every replica is away, goes by its flags alone](decoder-that-loses-every-trace-forgets-its-exclusions.md)
 - Fixed: [A search path of the decoder's user refused every other login's queries](decoders-own-settings-refuse-other-logins.md)
@@ -481,6 +499,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A load that was read with a later schema put an excluded column's values in spools](load-is-read-with-a-later-schema.md)
 - Fixed: [A locked-out role could log in while the reading of roles hung](locked-out-role-logs-in-while-one-connection-hangs.md)
 - Fixed: [A locked-out role went on logging in while the source had no free connection](locked-out-role-logs-in-while-the-source-is-full.md)
+- Fixed: [A login trigger was skipped, so a tenant saw other rows and a suspended account got in](login-trigger-is-silently-skipped.md)
 - Fixed: [The look at what planning would run misses casts and negators](look-at-planned-code-misses-casts.md)
 - Fixed: [A decoder that lost its disk sent a column that was being kept off](lost-decoder-disk-forgets-a-kept-off-column.md)
 - Fixed: [A mistyped list of columns excluded nothing](mistyped-column-list-excludes-nothing.md)
@@ -729,7 +748,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Some statements ignore `statement_timeout` and `pg_terminate_backend`](statements-that-cannot-be-stopped.md)
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
-- **Open:** [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
+- Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
 - Fixed: [A standby that took the slot from a decoder paused in its first copy could then wait for that decoder](takeover-of-a-first-copy-may-wait.md)
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
@@ -744,7 +763,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Writes that wait for a lock with a wide value in hand can hold up all reads of wide rows](waiters-with-wide-values-block-reads.md)
 - Fixed: [What a waiting session took from its client could fill the disk for everybody](waiting-input-takes-the-reserve.md)
 - Fixed: [After one stall, every `WAIT FOR LSN` timed out for good](waits-all-time-out-for-good-after-one-short-stall.md)
-- **Open:** [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
+- Fixed: [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
 - Fixed: [Behind a delayed standby, waits timed out once the decoder had connected again](waits-time-out-behind-a-delayed-standby-after-a-reconnection.md)
 - **Open:** [Behind a delayed standby, waits time out for the length of the delay after a restart of the decoder or of either server](waits-time-out-behind-a-delayed-standby-after-a-restart.md)
 - Fixed: [With `--read wal`, commits of wide rows made the decoder panic at every start](wal-commits-overflow-a-frame.md)
@@ -778,6 +797,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Each new label kept a copy of its whole enum, for ever](every-new-label-keeps-a-copy-of-its-enum.md)
 - **Open:** [Up to PostgreSQL 16, each `REINDEX` costs a copy if `old_snapshot_threshold` is set](every-reindex-costs-a-copy-under-old-snapshot-threshold.md)
 - **Open:** [A failover to a standby that lags within a rolled-back job costs a copy of all tables](failover-after-a-rolled-back-job-costs-a-copy.md)
+- Fixed: [A failover beside an open job was taken for lost commits](failover-beside-an-open-job-is-taken-for-lost-commits.md)
 - **Open:** [After DDL that was undone while the decoder was down, each `VACUUM FULL` costs a copy until `REINDEX`](false-lapse-costs-a-copy-at-every-vacuum-full.md)
 - Fixed: [A filter gathered thousands of long rows if they followed short ones](filter-gathers-long-rows-that-follow-short-ones.md)
 - Fixed: [One open cursor in each of many sessions takes a node far over its budget](first-cursors-exceed-memory.md)

@@ -66,7 +66,8 @@ impl<'a> SideReadings<'a> {
     }
 
     fn new(source: &'a Source, mailbox: &'a Mailbox, sql: Connection) -> SideReadings<'a> {
-        let (moment, (has_strays, large_objects)) = (mailbox.readings.lock().latest_whole.clone(), Default::default());
+        let (moment, has_strays) = (mailbox.readings.lock().latest_whole.clone(), Arc::default());
+        let large_objects = LargeObjects::beside_the_wal();
         SideReadings { source, mailbox, has_strays, sql, overrides: None, moment, large_objects }
     }
 
