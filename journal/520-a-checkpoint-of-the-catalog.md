@@ -54,6 +54,26 @@ The stream's own catalog and the mirror [still have such defaults](bugs/copies-o
 - The last session may have ended while replicas passed over a change of a view. So each session still holds them until its
   first reading of the overrides, whose cost grows with views and functions, and not with tables.
 
+## What a review found
+
+A session from a checkpoint judges only the tables that the WAL changes. Whatever counted on "each session judges every table"
+was broken by that. All of this was found by reading, and **neither the faults nor the mends have been run.**
+
+| Fault | Mend |
+|---|---|
+| Only the poller's judge learns of a distrusted index. The next session kept it as the key, and replicas went on folding rows | Distrust voids the checkpoints |
+| A table that only a later stream had seen under an excluded name stayed on the replicas | No checkpoint fits while a replicated table is among those kept off |
+| A session with other flags could save them and end before it had voided the checkpoints | They are voided before the flags are taken up |
+| Three releases have had the version 0.1.0, so an upgrade could have kept the last one's judgements | The judge's digest has that of the crate's sources |
+| A dead tuple took an excluded column's default into the files, once the column was dropped or a rollback had freed its number | A default is kept only for a column that replicas have under that name |
+| Traces of unseen names were sought although the WAL shows every name, so innocent tables were kept off | They are sought only once a session knows that it has no checkpoint |
+
+Balances, key orders and distrusted files are in the stream's catalog, and so need no place in a checkpoint. A new registry of an
+extension loses the follower. A step back after a failover leaves a later checkpoint unfit.
+
+The replay of the WAL had stopped beginning copies behind a lagging stream in every session that follows the catalog. It now
+does so only in those from a checkpoint. The other changed tests assert what they did.
+
 ## Measured
 
 One run, of a quick build on a machine that was six times oversubscribed, so the counts say more than the times. It had 500 tables,
@@ -67,11 +87,20 @@ with the fault. Every table agreed with the source afterwards.
 | Failover | 2.9 s | 2.8 s | 0 | 0 | 67 MB |
 
 The last two figures are the dead job's, whose sender is started and then dropped. After the failover the decoder streamed at 0.7 s,
-and the next two seconds are not explained. Queries of the system tables still waited up to 5 s for the mirror.
+and the next two seconds match `FIRST_PATIENCE`: the old primary was paused, and each session holds the stream for that long for
+a silent host of the URL, which may be a standby. That was found by reading, and not measured. Queries of the system tables still waited up to 5 s for the mirror.
 Nothing was measured at 5,000 or 50,000 tables.
 
 ## What is left
 
+- **Run all tests.** None has been since the mends of keys, names and failovers were merged. Begin with `wal`, `repeated_keys`,
+  `lasting_exclusions`, `standbys` and `lost_in_failovers`. The second to fifth faults above have no test of their own.
+- A failover with a silent primary misses its 2.5 s. Counting `FIRST_PATIENCE` from the session's start would give about 2.2 s.
+  Not waiting for the former primary would give 0.9 s, but after a switchover that is a standby, whose receipts matter.
+- A default of an excluded column stays in the checkpoints of an open transaction that has rolled the column back to a savepoint,
+  and has given its number to another with a default.
+- The `run_unseen` tests now always poll. The same statements are not tried behind a checkpoint.
+- Bookmarks of jobs still tell releases apart only by their version and their format.
 - A session with no checkpoint still polls as a mode. Making that one counted step needs the reseeding of a first start beside
   open transactions, and of a standby, whose snapshots list none. Nothing of the poller has been deleted.
 - The standby decoder has the checkpoint on its disk, and not in memory, and holds no logins. Restoring judges no table, but
@@ -83,6 +112,9 @@ Nothing was measured at 5,000 or 50,000 tables.
   restores no checkpoint. The decoder handed over amid an endless loop of `CREATE VIEW` and `DROP VIEW`, and fell ever further behind.
   For 3,000 such pairs a quick build of this took 3.8 and 4.0 s of processor time, and the source 3.2 and 2.8. The shipped build
   of 794afb5a took 2.0 against 2.3. How much of that difference is the build's, and how much the log of writes', was not measured.
+  Nothing ends such a lag: `FloodWatch` weighs only the bytes that are sent, and these commits send almost none, since one reading
+  of the overrides covers them all. So the fault is older than the checkpoint. The test would have failed after up to 480 s.
+  The watch should also end a session whose lag grows while most of its time goes to migrations.
 - A test that restarts a decoder now meets a checkpoint or not, by chance. One that is about polling must call
   `kill_and_lose_catalog`. Only `wal`, `recovery`, `lasting_exclusions`, `untold_changes`, `short_lived`, `old_transactions`, `standbys`,
   `budgets`, `upheaval`, `takeover`, `restores` and `failover` have been run.

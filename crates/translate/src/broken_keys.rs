@@ -8,7 +8,8 @@
 //! | They do not, although the copy has found each row in the index | is set aside |
 //!
 //! A distrusted index has [lapsed](crate::judge), as if it had been switched off, and so is no key
-//! until `REINDEX`. A session's judge learns of it as it begins. So these steps end the session.
+//! until `REINDEX`. Only the poller's judge learns of it, as that begins. So these steps end the session,
+//! and void the catalog's checkpoints.
 
 use std::collections::BTreeSet;
 
@@ -73,6 +74,7 @@ impl Translator {
             let table = table_mut(&mut self.log, oid);
             table.distrusted_key_file = table.schema.key_history.file;
             self.tables.recopy(&mut self.log, oid, reason.into());
+            self.log.void_checkpoints();
         }
         match tables.len() {
             0 => Ok(()),

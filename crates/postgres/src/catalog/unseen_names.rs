@@ -87,7 +87,7 @@ fn escapable(source: &Source) -> BTreeSet<String> {
     if let Selection::Tables(_) = source.selection { BTreeSet::new() } else { source.choices().excluded }
 }
 
-/// Call this before a session's first judgement, with the catalog that the last session has left.
+/// Call this before the first judgement of a session that has no checkpoint, with the catalog that the last has left.
 pub(crate) async fn keep_off(sql: &mut Connection, source: &Source, known: &Catalog) -> Result<()> {
     let excluded = &source.seen.excluded_tables;
     for flag in &escapable(source) {

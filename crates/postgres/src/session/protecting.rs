@@ -3,12 +3,22 @@
 //! Invariant: no frame saves an exclusion without the tables and columns that it names. A decoder may end after any
 //! frame, and a rename before the next start would then escape the exclusion.
 
-use freshet_translate::Catalog;
 use freshet_translate::judge::Precedent;
 use freshet_translate::protections::{KeptOff, kept_off_among};
+use freshet_translate::{Catalog, Sequencer};
 
+use crate::catalog::unseen_names;
 use crate::connection::Connection;
 use crate::{Result, Source, catalog};
+
+/// Prepares a session that will read the catalog with SQL, and so miss the names that tables have had since the last.
+/// Call this before its first judgement, and before it takes up other flags.
+pub(super) async fn forgo_checkpoints(sql: &mut Connection, source: &Source, log: &mut Sequencer) -> Result<()> {
+    unseen_names::keep_off(sql, source, log.catalog()).await?;
+    source.seen.excluded_tables.save_in(&mut log.catalog_mut().kept_off_before);
+    log.void_checkpoints();
+    Ok(())
+}
 
 /// Call this before the session's first frame. `inherited` has been kept off by a stream that this decoder lacks.
 pub(super) async fn take_up_flags(

@@ -68,18 +68,18 @@ struct State {
 }
 
 impl ShownColumns {
+    /// A dead tuple may be of a column that has been dropped, or whose number a rollback has given to another.
     fn has(&self, column: &PgAttribute) -> bool {
         let committed = self.committed.tables.get(&column.attrelid);
-        committed.is_some_and(|table| shows(&table.schema, column.attnum))
+        committed.and_then(|table| shown_name(&table.schema, column.attnum)).is_some_and(|name| name == column.attname)
             || self.uncommitted.contains(&(column.attrelid, column.attnum))
     }
 }
 
-fn shows(table: &TableSchema, number: i16) -> bool {
-    let number = number as ColumnNumber;
+/// The name of the column with this number, if replicas have that.
+fn shown_name(table: &TableSchema, number: i16) -> Option<String> {
     // Only a clone's columns are unpacked.
-    let is_excluded = || table.clone().column(number).is_none_or(|column| column.is_excluded);
-    number <= table.columns_numbered && !(table.columns.has_excluded() && is_excluded())
+    table.clone().column(number as ColumnNumber).filter(|column| !column.is_excluded).map(|column| column.name.clone())
 }
 
 impl CatalogCheckpoint {
@@ -97,7 +97,9 @@ impl CatalogCheckpoint {
             let mut uncommitted = BTreeSet::new();
             for (view, columns) in feeder.follower.uncommitted_defaults() {
                 let mut judging = judge.at(view);
-                let is_shown = |&(oid, number): &(Oid, i16)| judging.table(oid).is_some_and(|it| shows(&it, number));
+                let is_shown = |&(oid, number): &(Oid, i16)| {
+                    judging.table(oid).is_some_and(|it| shown_name(&it, number).is_some())
+                };
                 uncommitted.extend(columns.into_iter().filter(is_shown));
             }
             ShownColumns { committed: known.clone(), uncommitted }

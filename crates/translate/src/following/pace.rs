@@ -70,13 +70,6 @@ impl Translator {
         self.pace.unseen.number_from(INHERITED);
     }
 
-    /// Notes that the next session must read the catalog with SQL, because this one cannot follow it further.
-    pub fn void_checkpoints(&mut self) {
-        if self.log.catalog().follows_wal_since.is_some() {
-            self.log.catalog_mut().follows_wal_since = None;
-        }
-    }
-
     /// The catalog's rows have caught up with the stream, and are as `view` shows them. Ends any change
     /// of the overrides that the last session left unfinished, and has the mirror read again.
     pub(crate) fn take_up_earlier_changes(&mut self, view: View) {

@@ -1,5 +1,6 @@
 //! Where a [checkpoint](super::checkpoint) of the catalog stands, and whether a session may go on from it.
 
+use freshet_types::protections::WHOLE_TABLE;
 use freshet_types::{CommitRecord, Lsn};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,16 @@ pub(crate) enum Proof {
     ServerStart(String),
 }
 
+impl Sequencer {
+    /// Notes that the catalog must next be read with SQL. A session that goes on from a checkpoint judges only the
+    /// tables that the WAL changes, so call this when anything else may change a judgement.
+    pub fn void_checkpoints(&mut self) {
+        if self.catalog().follows_wal_since.is_some() {
+            self.catalog_mut().follows_wal_since = None;
+        }
+    }
+}
+
 impl CheckpointPlace {
     /// Where a session that goes on from the checkpoint must begin to read.
     pub fn start(&self) -> Lsn {
@@ -47,8 +58,8 @@ impl CheckpointPlace {
             && (self.end..=self.end + CATCH_UP_BYTES_MAX).contains(&passed)
             && self.judge_digest == judge.digest()
             && !matches!(&self.proof, Proof::ServerStart(then) if then != server_start)
-            // Only a reading with SQL takes up the columns that another stream has kept off.
-            && catalog.kept_off_before.clone().without_tables().0.is_empty()
+            // Only a reading with SQL takes up the columns and the tables that another stream has kept off.
+            && catalog.kept_off_before.0.keys().all(|(oid, column)| *column == WHOLE_TABLE && !catalog.tables.contains_key(oid))
     }
 
     /// The record that the WAL must have just before `end`, if that is the proof.

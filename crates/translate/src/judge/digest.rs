@@ -5,15 +5,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Judge, ServerFacts};
 use crate::characters::Encoding;
-use crate::system_catalog::SystemTable;
 
 impl Judge {
     /// Two judges with the same digest read the same rows, and make the same tables of them.
     pub(crate) fn digest(&self) -> u64 {
         let (rules, ServerFacts { major_version, database, user, money_locale, amounts, .. }) =
             (&self.rules, &self.facts);
-        let columns = Vec::from_iter(SystemTable::ALL.iter().flat_map(|table| table.columns()).map(|it| it.name));
-        let release = (env!("CARGO_PKG_VERSION"), DISK_VERSION, columns);
+        let release = (env!("SOURCES_DIGEST"), DISK_VERSION);
         let flags = (&rules.choices, &rules.lifted_tables, &rules.lifted_columns);
         xxh3_64(
             format!("{release:?} {flags:?} {:?}", (major_version, database, user, money_locale, amounts)).as_bytes(),

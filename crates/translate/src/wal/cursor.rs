@@ -487,7 +487,7 @@ impl OpenCatalog for SeenBy<'_> {
 
 /// Ends a session whose feeder cannot go on, so that the next one reads the catalog with SQL.
 fn lose_catalog(why: Interruption, translator: &mut Translator) -> Interruption {
-    translator.void_checkpoints();
+    translator.log.void_checkpoints();
     Interruption::Reconnect(format!("its catalog must be read again: {why}"))
 }
 

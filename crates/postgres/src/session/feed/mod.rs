@@ -19,6 +19,7 @@ use freshet_types::Lsn;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 
+use super::protecting;
 use super::translation::Translation;
 use crate::catalog::poller::{CatalogPoller, PollerConnection};
 use crate::slot::Slot;
@@ -53,7 +54,10 @@ pub(super) struct Opening<'a> {
 impl Opening<'_> {
     /// Takes the poller's first reading. Returns the poller, and the `lc_monetary` that it shares with the sender.
     async fn start_poller<'a>(&mut self, to: &mut Translation<'a>) -> Result<(CatalogPoller<'a>, String)> {
-        to.translator.void_checkpoints();
+        // A checkpoint has turned out not to serve, so the WAL will not show the names that tables have had.
+        if to.translator.log.catalog().follows_wal_since.is_some() {
+            protecting::forgo_checkpoints(&mut to.outlet.sql, &to.session.source, &mut to.translator.log).await?;
+        }
         let (source, known) = (&to.session.source, to.translator.log.catalog());
         let connection = match self.for_poller.take() {
             Some(connection) => connection,

@@ -506,7 +506,7 @@ async fn a_new_owner_puts_a_table_in_doubt_only_if_the_excluded_name_has_been_fr
     trio.decoder.restart().await;
     wait_for_answer(&trio.replica, "SELECT count(*) FROM tags, attic.audit", "0").await;
 
-    trio.decoder.kill();
+    trio.decoder.kill_and_lose_catalog();
     trio.run("ALTER TABLE audit RENAME TO away; CREATE TABLE labels (name text PRIMARY KEY)").await;
     trio.run("ALTER TABLE labels OWNER TO app; ALTER TABLE away RENAME TO audit").await;
     trio.decoder.restart().await;

@@ -201,7 +201,7 @@ impl WalFeed {
             let log = &to.translator.log;
             if need.is_ok() && log.catalog_version() != version && to.translator.is_following_catalog() {
                 let checked = self.flood.check(log.catalog_version() - version, log.position().0 - position.0);
-                need = checked.inspect_err(|_| to.translator.void_checkpoints()).and(need);
+                need = checked.inspect_err(|_| to.translator.log.void_checkpoints()).and(need);
             }
             match need {
                 Ok(WalNeed::Catalog(Awaited::Texts)) => self.fetch_texts(&mut to.outlet.sql).await?,

@@ -11,6 +11,8 @@ use freshet_types::Lsn;
 use tokio_postgres::Client;
 
 use super::super::failover::{follow, hosts, servers};
+use super::super::promises::wait_for_log;
+use super::super::repeated_keys::{ALARM, assert_is_never_folded, unchecked};
 use super::super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::{Node, sql, wait_for};
 
@@ -192,6 +194,18 @@ async fn a_table_that_has_had_an_excluded_name_while_no_decoder_ran_needs_no_tra
     trio.decoder.restart().await;
     trio.assert_streamed("tags").await;
     assert!(trio.replica.connect().await.simple_query("TABLE trail").await.is_err(), "trail is replicated");
+}
+
+#[tokio::test]
+async fn a_key_that_is_distrusted_is_judged_again_although_the_wal_shows_no_change() {
+    let old = unchecked("orders", "INSERT INTO orders SELECT generate_series(1, 50), 'old'");
+    let trio = Trio::following(&format!("{ORDERS} {old}")).await;
+    wait_for("the copy", async || trio.catch_up(&trio.replica).await.simple_query("TABLE orders").await.ok()).await;
+    trio.wait_for_checkpoint(&trio.decoder).await;
+    trio.run("INSERT INTO orders SELECT generate_series(41, 60), 'new'").await;
+    wait_for_log(&trio.decoder, ALARM).await;
+    assert_is_never_folded(&trio, "orders").await;
+    assert_eq!(restorations(&trio.decoder), 0);
 }
 
 #[tokio::test]

@@ -143,7 +143,7 @@ impl<'a> Session<'a> {
         let mut translator = Translator::within(Budget { sizes, ..Budget::default() }, log);
         let feeder = restore(recording, &durable, &translator);
         if feeder.is_none() {
-            translator.void_checkpoints();
+            translator.log.void_checkpoints();
         }
 
         let mut jobs = ResumingJobs::read(bookmarks, &format!("{server_start:?}"), &mut translator);
@@ -229,8 +229,8 @@ impl<'a> Session<'a> {
         let scene = self.scene();
         let kept_at = self.recording.scenes.get(self.durable.now + 1).unwrap_or(scene).end;
         self.copier.keep(&mut self.translator);
-        // A real copy fails if its table is ahead of the stream's schema. Only a poller has that schema so early.
-        if !self.translator.is_following_catalog() || self.live_sent >= scene.end {
+        // A real copy fails if its table is ahead of the stream's schema. One from a checkpoint may be scenes old.
+        if !self.outcome.has_restored || self.live_sent >= scene.end {
             self.copier.start(&mut self.translator, scene, self.poller.moment.number + 1, kept_at);
         }
         self.send();
