@@ -11,6 +11,7 @@ use freshet_syntax::setting::duration;
 pub use freshet_syntax::wait::{Target, Wait, parse_lsn};
 use freshet_types::database::{Database, Isolation, Transaction};
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Value};
+use tokio::time::Instant;
 
 use crate::Context;
 
@@ -41,13 +42,13 @@ fn progress(target: Target, database: &dyn Database) -> SqlResult<Lsn> {
 }
 
 /// Returns once a replica shows every commit up to the target. Any node fails for one of another history.
-async fn reach(target: Target, database: &dyn Database) -> SqlResult<()> {
+async fn reach(target: Target, database: &dyn Database, began: Instant) -> SqlResult<()> {
     match target {
         Target::Bare(lsn) => {
             while database.is_replica() && progress(target, database)? < database.record_end_before(lsn) {
                 database.await_replay(database.record_end_before(lsn)).await;
             }
-            database.await_late_commits(database.record_end_before(lsn)).await;
+            database.await_late_commits(database.record_end_before(lsn), began.elapsed()).await;
             database.check_has_used(lsn)
         }
         Target::InHistory { lsn, term } => {
@@ -61,7 +62,7 @@ async fn reach(target: Target, database: &dyn Database) -> SqlResult<()> {
 
 /// Waits, and returns the status.
 pub async fn run(wait: Wait, context: &Context) -> SqlResult<Value> {
-    let database = &*context.runtime.database;
+    let (database, began) = (&*context.runtime.database, Instant::now());
     let timeout = if wait.timeout.is_zero() { Duration::MAX } else { wait.timeout };
     let mut is_confirmed = matches!(wait.target, Target::InHistory { .. });
     let waiting = async {
@@ -69,7 +70,7 @@ pub async fn run(wait: Wait, context: &Context) -> SqlResult<Value> {
             database.confirm_history(context.session.max_source_silence).await?;
             is_confirmed = true;
         }
-        reach(wait.target, database).await
+        reach(wait.target, database, began).await
     };
     let (status, error) = match tokio::time::timeout(timeout, waiting).await {
         Ok(Err(error)) => return Err(error),

@@ -30,6 +30,7 @@ mod history;
 mod node;
 mod preflight;
 mod publication;
+mod rate_limit;
 mod session;
 mod slot;
 mod walsender;

@@ -15,7 +15,6 @@
 mod applier;
 mod backlog_limit;
 mod collations;
-mod confirmations;
 mod counting;
 mod directory;
 mod halted_tables;
@@ -31,6 +30,7 @@ mod peers;
 mod readiness;
 mod reads;
 mod salvage;
+mod shared_question;
 mod silence;
 mod slow_commits;
 mod source_history;

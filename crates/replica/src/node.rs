@@ -18,11 +18,11 @@ use tokio_util::sync::CancellationToken;
 use crate::ReplicaOptions;
 use crate::backlog_limit::BacklogLimit;
 use crate::collations::CollationProblems;
-use crate::confirmations::Confirmations;
 use crate::directory::DataDirectory;
 use crate::halted_tables::{LastRead, TableFinder};
 use crate::kept_copies::KeptCopies;
 use crate::passing::Passing;
+use crate::shared_question::SharedQuestion;
 use crate::slow_commits::SlowCommits;
 use crate::source_history::SourceHistory;
 use crate::staleness::Staleness;
@@ -74,7 +74,13 @@ pub(crate) struct Node {
     pub moved_at: Mutex<Instant>,
     pub slow_commits: Mutex<SlowCommits>,
     pub staleness: Staleness,
-    pub confirmations: Confirmations,
+    pub asker: freshet_net::peer::PositionAsker,
+    /// From which position the log is of the source's present history.
+    pub history_question: SharedQuestion,
+    /// From which position the log has every commit that the source shows.
+    pub currency_question: SharedQuestion,
+    /// The last wait needed the second answer too, so the next asks both questions at once.
+    pub are_waits_at_the_end: AtomicBool,
     pub trouble: Trouble,
     pub stopping: CancellationToken,
 }
@@ -181,7 +187,10 @@ impl Node {
             moved_at: Mutex::new(Instant::now()),
             slow_commits: Mutex::default(),
             staleness: Staleness::default(),
-            confirmations: Confirmations::default(),
+            asker: Default::default(),
+            history_question: SharedQuestion::default(),
+            currency_question: SharedQuestion::default(),
+            are_waits_at_the_end: AtomicBool::new(false),
             trouble: Trouble::default(),
             stopping: CancellationToken::new(),
         }

@@ -1,7 +1,9 @@
 //! The replica as the SQL front sees it. A transaction here is only a snapshot: it takes no lock, is
 //! never cancelled by replication, and holds nothing back upstream.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,15 +13,12 @@ use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View, 
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Timestamp, Tip};
 use tokio::time::{Instant, sleep};
 
-use crate::confirmations::Confirmation;
 use crate::node::{Node, Parts};
+use crate::shared_question::Answer;
 use crate::upstreams::{HOPS_MAX, ask_position};
 
 /// A wait is on one store, so it begins again this often: that may have been replaced.
 const REPLAY_WAIT_MAX: Duration = Duration::from_millis(100);
-const PROOF_PAUSE: Duration = Duration::from_millis(5);
-/// A session asks the decoder by itself only once the shared proof of freshness has failed for this long.
-const OWN_QUESTION_PAUSE: Duration = Duration::from_millis(250);
 
 // The layout of PostgreSQL's WAL. The first page of a file has the longer header.
 const WAL_PAGE_BYTES: u64 = 8192;
@@ -35,33 +34,45 @@ impl Reads {
         self.part_when_ready(Parts::shown)
     }
 
-    /// Returns once the replica shows all that the source had when this was called. Unlike a proof of
-    /// freshness, that needs no word from the primary of a source that is a standby, which may be idle.
-    async fn catch_up_with_source(&self) {
-        let target = loop {
-            sleep(OWN_QUESTION_PAUSE).await;
-            let ours = self.0.parts.read().stream.as_ref().map(|stream| (stream.database(), stream.tip()));
-            let Some((database, tip)) = ours else { continue };
-            if let Ok(target) = ask_position(&self.0, database, tip, HOPS_MAX, Reach::Source, WhileBehind::GiveUp).await
-            {
-                break target.lsn;
-            }
-        };
-        while !self.log_position().is_ok_and(|shown| shown >= target) {
-            self.await_log_position(target).await;
+    /// Asks the source whatever clients' waits need to know.
+    pub async fn ask_for_waits(&self) -> Infallible {
+        // PostgreSQL's decoder answers at the pace of its probes.
+        let is_paced = || self.0.source_history.is_behind_postgres();
+        tokio::select! {
+            biased;
+            never = self.0.history_question.serve(|| self.ask(Reach::History), is_paced) => never,
+            never = self.0.currency_question.serve(|| self.ask(Reach::Source), is_paced) => never,
         }
     }
 
-    /// Asks from which position the log is of the source's present history.
-    pub async fn ask_history(&self) -> Confirmation {
+    async fn ask(&self, reach: Reach) -> Answer {
         let database = *self.0.database.lock();
         let Some((database, tip)) = database.zip(self.when_ready(Store::tip).ok()) else {
-            return Confirmation::Missing;
+            return Answer::Missing;
         };
-        match ask_position(&self.0, database, tip, HOPS_MAX, Reach::History, WhileBehind::GiveUp).await {
-            Ok(position) => Confirmation::From(position),
-            Err(Broken::TooOld(why)) if self.0.source_history.is_behind_postgres() => Confirmation::Impossible(why),
-            Err(_) => Confirmation::Missing,
+        match ask_position(&self.0, database, tip, HOPS_MAX, reach, WhileBehind::GiveUp).await {
+            Ok(position) => Answer::From(position),
+            Err(Broken::TooOld(why)) if self.0.source_history.is_behind_postgres() => Answer::Impossible(why),
+            Err(_) => Answer::Missing,
+        }
+    }
+
+    /// Returns once the replica shows all that the source had at `moment`. Unlike a proof of freshness,
+    /// that needs no word from the primary of a source that is a standby, which may be idle.
+    async fn catch_up_with_source(&self, mut moment: Instant) {
+        loop {
+            let Answer::From(target) = self.0.currency_question.answer_after(moment).await else {
+                sleep(REPLAY_WAIT_MAX).await;
+                moment = Instant::now();
+                continue;
+            };
+            self.await_log_position(target.lsn).await;
+            // An answer from an earlier session may be about a history that the source has since lost.
+            match self.when_ready(Store::tip) {
+                Ok(ours) if ours.term == target.term && self.shows(target) => return,
+                Ok(ours) if ours.term == target.term && !self.log_position().is_ok_and(|it| it >= target.lsn) => {}
+                _ => moment = Instant::now(),
+            }
         }
     }
 
@@ -173,13 +184,17 @@ impl Database for Reads {
                 return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "a kept copy has no source to confirm a wait"));
             }
             self.check_silence(silence_max)?;
-            let position = match self.0.confirmations.next().await {
-                Confirmation::From(position) => position,
-                Confirmation::Missing => {
+            let now = Instant::now();
+            if self.0.are_waits_at_the_end.load(Relaxed) {
+                self.0.currency_question.want(now);
+            }
+            let position = match self.0.history_question.answer_after(now).await {
+                Answer::From(position) => position,
+                Answer::Missing => {
                     sleep(REPLAY_WAIT_MAX).await;
                     continue;
                 }
-                Confirmation::Impossible(why) => {
+                Answer::Impossible(why) => {
                     let message = format!("nobody can confirm a wait for an LSN: {why}");
                     return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(
                         "Add the primary to the hosts in --source. With max_source_silence = 0 a wait asks nobody, \
@@ -198,17 +213,14 @@ impl Database for Reads {
     /// The decoder learns of DDL by reading the catalog, so it can come to `lsn` while a commit before that has yet to
     /// show. The client has seen that commit and then the WAL's end at `lsn`, so any position beyond is from a later
     /// reading. If the WAL has not moved, only the decoder can tell.
-    async fn await_late_commits(&self, lsn: Lsn) {
-        let is_in_doubt = |shown: Snapshot| SourcePosition::passed_in(&shown).is_ok_and(|it| it == Some(lsn));
-        if matches!(self.shown().map(is_in_doubt), Ok(false)) {
+    async fn await_late_commits(&self, lsn: Lsn, waited: Duration) {
+        let is_at_the_end = |shown: Snapshot| SourcePosition::passed_in(&shown).is_ok_and(|it| it == Some(lsn));
+        let is_at_the_end = self.shown().map(is_at_the_end).ok();
+        self.0.are_waits_at_the_end.store(is_at_the_end == Some(true), Relaxed);
+        if is_at_the_end == Some(false) {
             return;
         }
-        let began = Instant::now();
-        let proved = async {
-            while self.await_fresh(began.elapsed()).await.is_err() {
-                sleep(PROOF_PAUSE).await;
-            }
-        };
+        let began = Instant::now() - waited;
         let passed = async {
             while !self.position().is_ok_and(|position| position > lsn) {
                 self.await_replay(lsn + 1).await;
@@ -217,8 +229,7 @@ impl Database for Reads {
         tokio::select! {
             biased;
             () = passed => {}
-            () = proved => {}
-            () = self.catch_up_with_source() => {}
+            () = self.catch_up_with_source(began) => {}
         }
     }
 

@@ -43,7 +43,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
     tokio::select! {
         biased;
         never = node.kept_copies.tend() => match never {},
-        never = node.confirmations.serve(|| reads.ask_history()) => match never {},
+        never = reads.ask_for_waits() => match never {},
         _ = join_all(node.options.upstreams.iter().map(String::as_str).map(share)) => unreachable!("there is an upstream"),
         ended = make_attempts(node.clone()) => ended,
     }

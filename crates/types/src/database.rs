@@ -84,8 +84,8 @@ pub trait Database: Send + Sync {
     }
 
     /// Once [`Database::position`] has reached `lsn`, waits for any commit before that which was slow to show on the
-    /// primary, and has shown by now.
-    async fn await_late_commits(&self, _lsn: Lsn) {}
+    /// primary, and had shown when the client began to wait. That was at least `waited` ago.
+    async fn await_late_commits(&self, _lsn: Lsn, _waited: Duration) {}
 
     /// Fails for a position before [`Database::position`] that only another history has used.
     fn check_has_used(&self, _lsn: Lsn) -> SqlResult<()> {

@@ -1,9 +1,11 @@
-//! How nodes talk to each other. A connection carries one [`Request`] and its answer.
+//! How nodes talk to each other. A connection carries one [`Request`] and its answer. Only after a
+//! [`Request::Position`] may another follow.
 
 mod link;
 mod message;
 mod partner;
 mod payload;
+mod positions;
 mod server;
 mod stripes;
 
@@ -15,6 +17,7 @@ pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Reach, Refusal, Request, WalReader};
 pub use partner::{PartnerReply, PartnerRequest};
 pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed, VoterReport, Vouch};
+pub use positions::{PositionAsker, Question};
 pub use server::{Service, refer, serve};
 
 /// How often a side with nothing to say shows that it is there.
@@ -120,8 +123,7 @@ pub enum WhileBehind<'a> {
     Relay(&'a mut Sender),
 }
 
-/// The primary's committed position, at some moment after this call began. Any node passes the
-/// question on towards the primary, at most `hops` times. [`Broken::Forked`] if its log lacks `tip`.
+/// [`PositionAsker::ask`], for a node that asks too seldom to keep a link.
 pub async fn ask_position(
     env: &Env,
     address: &str,
@@ -129,19 +131,9 @@ pub async fn ask_position(
     tip: Tip,
     hops: u8,
     reach: Reach,
-    mut while_behind: WhileBehind<'_>,
+    while_behind: WhileBehind<'_>,
 ) -> Result<Tip, Broken> {
-    let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the upstreams form a loop with no primary".into()))?;
-    let (mut link, _) = dial(env, address, Some(database), Request::Position { tip, hops, reach }).await?;
-    loop {
-        match (link.receiver.receive(2 * STALE_AFTER).await?, &mut while_behind) {
-            (Message::Tip(position), _) => return Ok(position),
-            (Message::Ping, WhileBehind::GiveUp) => return Err(Broken::behind_the_source()),
-            (Message::Ping, WhileBehind::Wait(note)) => note(),
-            (Message::Ping, WhileBehind::Relay(asker)) => asker.send(&Message::Ping).await?,
-            (other, _) => return Err(Broken::unexpected(&other)),
-        }
-    }
+    PositionAsker::default().ask(env, address, Question { database, tip, hops, reach }, while_behind).await
 }
 
 /// Sends [`Request::Miscounts`], which may be passed on `hops` times.

@@ -10,6 +10,7 @@ use freshet_types::{DatabaseId, Tip};
 use tokio::time::timeout;
 use tracing::debug;
 
+use super::positions::KEPT_FOR;
 use super::stripes::Bundles;
 use super::{Broken, Link, Message, Refusal, Request, SILENCE_MAX};
 
@@ -78,8 +79,16 @@ async fn attend(service: Arc<dyn Service>, bundles: Arc<Bundles>, mut link: Link
             Err(broken) => return refuse(link, &address, broken).await,
         };
     }
-    if let Err(broken) = converse(&*service, hello, &mut link, &address).await {
-        refuse(link, &address, broken).await;
+    loop {
+        let may_ask_again = matches!(hello, Message::Hello { request: Request::Position { .. }, .. });
+        if let Err(broken) = converse(&*service, hello, &mut link, &address).await {
+            return refuse(link, &address, broken).await;
+        }
+        if !may_ask_again {
+            return;
+        }
+        let Ok(Ok(next)) = timeout(2 * KEPT_FOR, link.receiver.receive(SILENCE_MAX)).await else { return };
+        hello = next;
     }
 }
 

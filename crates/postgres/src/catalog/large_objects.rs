@@ -12,9 +12,12 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::Result;
-use crate::connection::Connection;
+use crate::connection::{Connection, in_time};
 
 const LOOK: &str = "SET LOCAL lock_timeout = '1ms'; SELECT to_json(EXISTS (SELECT FROM pg_largeobject_metadata))";
+const PREPARE: &str = "SET LOCAL lock_timeout = '1ms';
+    PREPARE large_objects AS SELECT to_json(EXISTS (SELECT FROM pg_largeobject_metadata))";
+const PREPARED_LOOK: &str = "SET LOCAL lock_timeout = '1ms'; EXECUTE large_objects";
 const LOOK_FOR_TRACE: &str =
     "SET LOCAL lock_timeout = '1ms'; SELECT to_json(EXISTS (SELECT FROM pg_largeobject_metadata)
     OR pg_relation_size('pg_largeobject_metadata_oid_index') > current_setting('block_size')::int)";
@@ -42,6 +45,13 @@ impl LargeObjects {
 
     pub fn beside_the_wal() -> LargeObjects {
         LargeObjects { look: LOOK, ..LargeObjects::polled() }
+    }
+
+    /// For looks [beside the WAL](LargeObjects::beside_the_wal), on each new connection. If the list is
+    /// locked just now, each look on this connection is planned by itself.
+    pub async fn prepare(&mut self, sql: &mut Connection) -> Result<()> {
+        self.look = in_time(sql.try_execute(PREPARE)).await?.map_or(LOOK, |_| PREPARED_LOOK);
+        Ok(())
     }
 
     pub fn may_exist(&self) -> bool {

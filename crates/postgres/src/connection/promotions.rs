@@ -27,11 +27,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::hosts::{self, ANSWER_TIMEOUT, Host, SLOW_LOGIN_TIMEOUT, WATCH_PERIOD};
 use super::{Connection, check_pin};
+use crate::rate_limit::RateLimit;
 use crate::{Interruption, Result, Source};
 
 const MOVE_WATCH_PERIOD: Duration = Duration::from_secs(1);
-/// The least time between the beginnings of two logins to one host, however many clients wait.
+/// The time between the beginnings of two logins to one host, however many clients wait.
 const LOGIN_GAP_MIN: Duration = Duration::from_millis(20);
+/// So many logins that no wait has needed are saved up. None that fails is followed any sooner.
+const LOGIN_BURST: u32 = 50;
 /// A login that takes longer, or takes longer to fail, is too slow to be made for each wait.
 const LOGIN_QUICK_MAX: Duration = Duration::from_millis(250);
 
@@ -54,16 +57,14 @@ impl PromotionWatch {
     /// Ends once another host is the primary of a later timeline than `ours`, or the address of the
     /// pinned server leads to another. The hosts are awaited from this call on.
     pub fn run(&self, source: &Source, ours: u32) -> impl Future<Output = Result<Infallible>> {
-        let (others, mut wanted) = (hosts::others(&source.server), self.look_wanted.subscribe());
-        // A wait may have asked while no session was watching.
-        wanted.mark_changed();
+        let others = hosts::others(&source.server);
         let awaited = if others.is_empty() { std::slice::from_ref(&source.server) } else { &others };
         self.cleared_at.send_replace(awaited.iter().map(|host| (host.to_string(), None)).collect());
         async move {
             let mut watches: FuturesUnordered<_> = others.into_iter().map(|it| self.watch(source, it, ours)).collect();
             tokio::select! {
                 Some(promoted) = watches.next() => Err(Interruption::Reconnect(format!("{promoted} has been promoted"))),
-                moved = self.watch_address(&source.server, wanted) => moved,
+                moved = self.watch_address(&source.server) => moved,
             }
         }
     }
@@ -94,7 +95,8 @@ impl PromotionWatch {
                     self.note(&other, Some(asked));
                 }
                 Err(_) => {
-                    self.note_login(&other, asked, &mut slow_since).await;
+                    self.note_login(&other, asked, &mut slow_since);
+                    sleep_until(asked + LOGIN_GAP_MIN).await;
                 }
             }
             let _ = timeout(WATCH_PERIOD, wanted.changed()).await;
@@ -102,8 +104,11 @@ impl PromotionWatch {
     }
 
     /// A login that fails says nothing.
-    async fn watch_address(&self, server: &Server, mut wanted: watch::Receiver<()>) -> Result<Infallible> {
-        let is_alone = server.hosts().len() == 1;
+    async fn watch_address(&self, server: &Server) -> Result<Infallible> {
+        let (is_alone, mut wanted) = (server.hosts().len() == 1, self.look_wanted.subscribe());
+        // A wait may have asked while no session was watching.
+        wanted.mark_changed();
+        let mut limit = RateLimit::new(LOGIN_GAP_MIN, LOGIN_BURST);
         let (mut is_awaited, mut slow_since) = (is_alone, None);
         loop {
             tokio::select! {
@@ -114,20 +119,21 @@ impl PromotionWatch {
             let asked = Instant::now();
             let deadline = *slow_since.get_or_insert(asked) + ANSWER_TIMEOUT;
             let look = timeout(SLOW_LOGIN_TIMEOUT, Connection::start_of_server_at(server));
-            if let Ok(Ok(start)) = self.hold_waits_until(deadline, server, look).await {
-                check_pin(server, &start)?;
+            let start = self.hold_waits_until(deadline, server, look).await.ok().and_then(Result::ok);
+            start.iter().try_for_each(|start| check_pin(server, start))?;
+            is_awaited = is_alone && self.note_login(server, asked, &mut slow_since);
+            match start {
+                Some(_) => limit.pause_after(asked).await,
+                None => sleep_until(asked + LOGIN_GAP_MIN).await,
             }
-            is_awaited = is_alone && self.note_login(server, asked, &mut slow_since).await;
         }
     }
 
-    /// Notes a login that has found no successor, and pauses until the next may begin. Returns whether
-    /// waits still depend on the host.
-    async fn note_login(&self, host: &Server, asked: Instant, slow_since: &mut Option<Instant>) -> bool {
+    /// Notes a login that has found no successor. Returns whether waits still depend on the host.
+    fn note_login(&self, host: &Server, asked: Instant, slow_since: &mut Option<Instant>) -> bool {
         slow_since.take_if(|_| asked.elapsed() < LOGIN_QUICK_MAX);
         let is_awaited = slow_since.is_none_or(|since| since.elapsed() < ANSWER_TIMEOUT);
         self.note(host, is_awaited.then_some(asked));
-        sleep_until(asked + LOGIN_GAP_MIN).await;
         is_awaited
     }
 
@@ -147,5 +153,28 @@ impl PromotionWatch {
             answers.remove(&host.to_string());
             answers.extend(cleared_at.map(|at| (host.to_string(), Some(at))));
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_watch_logs_in_as_soon_as_it_begins() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server: Server = format!("postgres://nobody@{}/none", listener.local_addr().unwrap()).parse().unwrap();
+        // The clock stands still while a blocking task runs, so no period can end.
+        let accepting = tokio::task::spawn_blocking(move || {
+            listener.set_nonblocking(true).unwrap();
+            (0..60_000).any(|_| listener.accept().inspect_err(|_| std::thread::sleep(Duration::from_millis(1))).is_ok())
+        });
+        let watch = PromotionWatch::default();
+        tokio::select! {
+            has_accepted = accepting => assert!(has_accepted.unwrap(), "the watch waits for its period"),
+            _ = watch.watch_address(&server) => panic!("the watch has ended"),
+        }
     }
 }

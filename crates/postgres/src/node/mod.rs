@@ -110,6 +110,8 @@ struct Node {
     are_spools_ours: AtomicBool,
     /// The partner's address, while we stand by.
     followed: Mutex<Option<String>>,
+    /// Passes replicas' questions on to that decoder.
+    asker: freshet_net::peer::PositionAsker,
     /// How far the partner has synced, while it stands by.
     acknowledged: watch::Sender<Option<Lsn>>,
     gate: Mutex<ReleaseGate>,
@@ -160,6 +162,7 @@ pub fn start_decoder(
         is_opening: AtomicBool::new(true),
         are_spools_ours: AtomicBool::new(false),
         followed: Mutex::default(),
+        asker: Default::default(),
         acknowledged: watch::Sender::default(),
         gate: Mutex::default(),
         takeover_problem: Mutex::default(),

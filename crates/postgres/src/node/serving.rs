@@ -13,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_net::peer;
 use freshet_net::peer::{
-    Broken, Link, Message, ProgressReport, Reach, Request, SILENCE_MAX, STALE_AFTER, Service, WhileBehind,
+    Broken, Link, Message, ProgressReport, Question, Reach, Request, SILENCE_MAX, STALE_AFTER, Service, WhileBehind,
 };
 use freshet_stream::{Stream, base_backup, lanes, role_names};
 use freshet_types::{Comparison, DatabaseId, Tip};
@@ -64,7 +64,8 @@ impl Service for Node {
             }
             Request::Position { tip, hops, reach } if let Some(active) = &followed => {
                 let (database, relay) = (stream()?.database(), WhileBehind::Relay(&mut link.sender));
-                let position = peer::ask_position(&self.shell.env, active, database, tip, hops, reach, relay).await?;
+                let position =
+                    self.asker.ask(&self.shell.env, active, Question { database, tip, hops, reach }, relay).await?;
                 link.sender.send(&Message::Tip(position)).await
             }
             Request::Miscounts { tables, hops } => {
@@ -135,6 +136,7 @@ impl Node {
     /// Returns once every commit from before this moment has been released.
     async fn catch_up_with(&self, moment: Instant, reach: Reach) -> Result<(), Broken> {
         let (mut current_at, mut standby) = (self.current_at.subscribe(), self.status.slot.standby_lag.subscribe());
+        self.status.slot.want_probe();
         let _ = current_at.wait_for(|&at| at >= Some(moment)).await;
         let is_standby = standby.borrow().is_some();
         let asks_primary = is_standby

@@ -59,9 +59,10 @@ impl Node {
         let position = self.status.first_current.lock().ok_or_else(Broken::behind_the_source)?;
         let (asked, mut standby) = (Instant::now(), self.status.slot.standby_lag.subscribe());
         let confirming = async {
-            // A promotion ends the session, and so the probes.
+            self.status.slot.want_probe();
             self.status.promotions.rule_out().await;
-            self.status.slot.confirm_held().await;
+            // A promotion ends the session, which takes back what its probes have found.
+            self.status.slot.await_probe_after(asked).await;
             // A standby runs on when its primary is restored, so only that can confirm anything.
             if standby.borrow().is_some() && hosts::names_no_primary(&self.source) {
                 return Err(Broken::TooOld("the source is a standby, and the decoder's URL names no primary".into()));

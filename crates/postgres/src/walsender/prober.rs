@@ -20,11 +20,15 @@ use super::sender_room::SenderRoom;
 use super::standby_lag::{Marks, StandbyLag};
 use crate::catalog::SNAPSHOT;
 use crate::connection::reopening::Reopener;
-use crate::connection::{Connection, wal};
+use crate::connection::{Connection, in_time, wal};
+use crate::rate_limit::RateLimit;
 use crate::slot::{self, SILENCE_BEFORE_TAKEOVER, claim, wal_limit};
 use crate::{Interruption, Result, Source};
 
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
+/// Between two probes that clients wait for. One wait may call for two, which come together.
+const WANTED_GAP: Duration = Duration::from_millis(1);
+const WANTED_BURST: u32 = 4;
 /// Between two looks at what the sender is waiting for.
 const SENDER_PERIOD: Duration = Duration::from_secs(1);
 /// A sender that mostly waits for us may well be at work at one look.
@@ -68,8 +72,8 @@ pub(crate) struct SlotStatus {
     pub standby_lag: watch::Sender<Option<StandbyLag>>,
     /// It was ours at some moment after this.
     held_at: watch::Sender<Option<Instant>>,
-    /// Somebody waits for that to move, and should not wait for the next probe.
-    look_wanted: Notify,
+    /// Somebody waits for a probe, which should come before its time.
+    probe_wanted: Notify,
 }
 
 impl SlotStatus {
@@ -83,17 +87,20 @@ impl SlotStatus {
         self.held_at.borrow().is_some_and(|at| at > instant)
     }
 
-    /// Returns once a server has said, after this call, that the slot is ours.
-    pub async fn confirm_held(&self) {
-        let (asked, mut held_at) = (Instant::now(), self.held_at.subscribe());
-        self.look_wanted.notify_one();
-        let _ = held_at.wait_for(|&at| at > Some(asked)).await;
+    /// Has a probe taken after this call, and as soon as may be.
+    pub fn want_probe(&self) {
+        self.probe_wanted.notify_one();
+    }
+
+    /// Returns once the session's server has said, after `moment`, that the slot is ours.
+    pub async fn await_probe_after(&self, moment: Instant) {
+        let _ = self.held_at.subscribe().wait_for(|&at| at > Some(moment)).await;
     }
 
     /// Returns once the primary has answered a question from after this moment. Behind a standby
     /// whose primary has never answered, that standby's answer must do.
     pub async fn hear_primary_after(&self, moment: Instant) {
-        let _ = self.held_at.subscribe().wait_for(|&at| at > Some(moment)).await;
+        self.await_probe_after(moment).await;
         let has_answered = |lag: StandbyLag| lag.primary_answered_at.is_none_or(|at| at > moment);
         let _ = self.standby_lag.subscribe().wait_for(|lag| lag.is_none_or(has_answered)).await;
     }
@@ -144,8 +151,9 @@ async fn keep_probing(
     let segment_bytes = wal::segment_bytes(&mut sql).await?;
     let has_idle_timeout = "SELECT to_json(current_setting('idle_replication_slot_timeout', true) IS NOT NULL)";
     let may_lose_idle_slot: bool = sql.ask(has_idle_timeout).await?;
-    let query = format!(
-        "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
+    let prepare = format!(
+        "PREPARE probe AS
+         SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
                                  CASE WHEN active_pid = {holder} THEN true
                                       ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END,
                                  {SNAPSHOT}, {IS_NAMED_AS_STANDBY})
@@ -155,6 +163,8 @@ async fn keep_probing(
         holder = holder.unwrap_or(0),
         name = slot::name_in_sql(source, source.front_end()),
     );
+    in_time(sql.set_up(&prepare)).await?;
+    let (prober, mut limit) = (Prober { slot, holder, segment_bytes }, RateLimit::new(WANTED_GAP, WANTED_BURST));
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     let (mut sender_seen_at, mut flushed_then, mut busy_looks) = (Instant::now(), Lsn::ZERO, 0);
     loop {
@@ -164,15 +174,10 @@ async fn keep_probing(
             time.0 = time.0.saturating_sub(lag.map_or(0, |lag| lag.apparent.as_micros() as u64));
             slot.standby_lag.send_replace(lag);
         }
-        let (inserted, flushed, retained, is_held, snapshot, is_named): Answer = sql.ask(&query).await?;
-        if is_named && holder.is_some() {
-            return Err(Interruption::Reconnect("its synchronous_standby_names now includes Freshet".into()));
-        }
-        slot.held_at.send_replace(is_held.then_some(instant));
-        let (inserted, flushed, retained): (_, Lsn, _) =
-            (wal::end_of_last_record(inserted.parse()?, segment_bytes), flushed.parse()?, retained.unwrap_or(0));
+        let Probed { probe, flushed, retained } = prober.ask(&mut sql, instant, time).await?;
+        let inserted = probe.lsn;
         // With this many waiting, the stream is so far behind that one fewer tells nobody less.
-        let _ = probes.try_send(Probe { lsn: inserted, snapshot, instant, time });
+        let _ = probes.try_send(probe);
 
         // The WAL writer stops at the end of a page, within a record that the sender then cannot pass.
         let is_stopped_at_a_page = flushed == last_flushed && flushed.0 % wal::PAGE_BYTES == 0;
@@ -209,20 +214,47 @@ async fn keep_probing(
                 retained / 1_000_000_000
             );
         }
-        rest(&mut sql, slot, holder.unwrap_or(0)).await?;
+
+        let until = Instant::now() + PERIOD;
+        while Instant::now() < until && timeout_at(until, slot.probe_wanted.notified()).await.is_ok() {
+            // The earlier time is true too, and needs no new measure of a standby's lag.
+            let asked = Instant::now();
+            let Probed { probe, .. } = prober.ask(&mut sql, asked, time).await?;
+            // Behind a stream that lags, these would crowd out the probes that measure the lag.
+            if probes.max_capacity() - probes.capacity() <= WANTED_BURST as usize {
+                let _ = probes.try_send(probe);
+            }
+            limit.pause_after(asked).await;
+        }
     }
 }
 
-/// Lets a [`PERIOD`] pass, during which it serves [`SlotStatus::confirm_held`].
-async fn rest(sql: &mut Connection, slot: &SlotStatus, holder: u32) -> Result<()> {
-    let until = Instant::now() + PERIOD;
-    while Instant::now() < until && timeout_at(until, slot.look_wanted.notified()).await.is_ok() {
-        let asked = Instant::now();
-        let is_held: bool =
-            sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM pg_stat_get_activity({holder})))")).await?;
-        slot.held_at.send_replace(is_held.then_some(asked));
+/// Takes probes on a connection on which their query is prepared.
+struct Prober<'a> {
+    slot: &'a SlotStatus,
+    holder: Option<u32>,
+    segment_bytes: u64,
+}
+
+struct Probed {
+    probe: Probe,
+    flushed: Lsn,
+    /// The bytes of WAL that the slot holds.
+    retained: u64,
+}
+
+impl Prober<'_> {
+    /// Also notes whether the slot is ours. `instant` and `time` must be from before this call.
+    async fn ask(&self, sql: &mut Connection, instant: Instant, time: Timestamp) -> Result<Probed> {
+        let (inserted, flushed, retained, is_held, snapshot, is_named): Answer = sql.ask("EXECUTE probe").await?;
+        if is_named && self.holder.is_some() {
+            return Err(Interruption::Reconnect("its synchronous_standby_names now includes Freshet".into()));
+        }
+        self.slot.held_at.send_replace(is_held.then_some(instant));
+        let lsn = wal::end_of_last_record(inserted.parse()?, self.segment_bytes);
+        let probe = Probe { lsn, snapshot, instant, time };
+        Ok(Probed { probe, flushed: flushed.parse()?, retained: retained.unwrap_or(0) })
     }
-    Ok(())
 }
 
 /// Whether a process is computing or reading its disk, and not waiting for its client, a lock or more WAL.

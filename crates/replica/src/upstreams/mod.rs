@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshet_env::{Priority, Task};
 use freshet_net::peer;
-use freshet_net::peer::{Broken, FULL_DISK_PAUSE, ProgressReport, RETRY_PAUSE, Reach, Request, WhileBehind};
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, ProgressReport, Question, RETRY_PAUSE, Reach, Request, WhileBehind};
 use freshet_store::Store;
 use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
@@ -288,7 +288,7 @@ pub(crate) async fn ask_position(
 ) -> Result<Tip, Broken> {
     let upstream = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
     node.source_history.check_upstream(&upstream)?;
-    let answer = peer::ask_position(&node.env, &upstream, database, tip, hops, reach, while_behind).await;
+    let answer = node.asker.ask(&node.env, &upstream, Question { database, tip, hops, reach }, while_behind).await;
     if let Err(Broken::Overruled(timeline)) = answer {
         node.parts.read().store.iter().for_each(|store| node.source_history.note_store(store));
         node.source_history.hear_of(timeline)?;

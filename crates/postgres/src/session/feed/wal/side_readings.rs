@@ -23,13 +23,18 @@ use crate::catalog::large_objects::LargeObjects;
 use crate::catalog::poller::{Mailbox, list_of_large_objects};
 use crate::catalog::{self, overrides};
 use crate::connection::reopening::Reopener;
-use crate::connection::{Connection, wal};
+use crate::connection::{Connection, in_time, wal};
+use crate::rate_limit::RateLimit;
 use crate::{Result, Source, publication};
 
 /// A reading that no commit waits for comes after a rest this many times as long as the last one took.
 const REST_FACTOR: u32 = 8;
-/// After a glance. After a reading the pause is as long as that took, which spares the source, up to the other bound.
-const PAUSE_MIN: Duration = Duration::from_millis(2);
+/// Gives how far commits may be passed on, and a snapshot. To plan that would cost more than to run it.
+const GLANCE: &str = "EXECUTE side_glance";
+/// Every commit waits for a glance, so they come as often as this, and a few at once after a rest.
+const GLANCE_GAP: Duration = Duration::from_millis(1);
+const GLANCE_BURST: u32 = 4;
+/// After a reading the pause is as long as that took, which spares the source, up to this.
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Between two looks at whether the last large object has gone.
 const LARGE_OBJECTS_PERIOD: Duration = Duration::from_secs(1);
@@ -61,7 +66,7 @@ impl<'a> SideReadings<'a> {
         let mut watch = SideReadings::new(source, mailbox, Connection::for_sql(&source.server).await?);
         // Zero stands for the time before the session.
         mailbox.readings.lock().latest.number = 1;
-        watch.read().await?;
+        watch.read_first().await?;
         Ok(Box::pin(watch.run(true)))
     }
 
@@ -89,10 +94,10 @@ impl<'a> SideReadings<'a> {
     async fn answer(&mut self, reopener: &mut Reopener, has_read: bool) -> Result<Infallible> {
         // A request may have been lost with the last connection.
         if !has_read {
-            self.read().await?;
+            self.read_first().await?;
         }
         reopener.note_progress();
-        let mut rested_at = Instant::now();
+        let (mut rested_at, mut limit) = (Instant::now(), RateLimit::new(GLANCE_GAP, GLANCE_BURST));
         loop {
             tokio::select! {
                 () = self.mailbox.wanted.notified() => {}
@@ -105,21 +110,24 @@ impl<'a> SideReadings<'a> {
                 self.mailbox.is_reading_due.store(false, Relaxed);
                 self.read().await?;
                 rested_at = Instant::now() + began.elapsed() * REST_FACTOR;
+                sleep(began.elapsed().min(PAUSE_MAX)).await;
             } else {
                 self.glance().await?;
+                limit.pause_after(began).await;
             }
-            sleep_until(began + PAUSE_MIN.max(began.elapsed() + began.elapsed().min(PAUSE_MAX))).await;
         }
     }
 
-    /// SQL for how far commits may be passed on, and a snapshot.
-    fn glance_query(&self) -> String {
-        format!("SELECT json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT)
+    /// Prepares the connection, which must be new, and takes a reading.
+    async fn read_first(&mut self) -> Result<()> {
+        let glance = format!("SELECT json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
+        in_time(self.sql.execute(&format!("PREPARE side_glance AS {glance}"))).await?;
+        self.large_objects.prepare(&mut self.sql).await?;
+        self.read().await
     }
 
     async fn glance(&mut self) -> Result<()> {
-        let query = self.glance_query();
-        let [(flushed, snapshot)]: [(String, _); 1] = self.large_objects.look_after(&mut self.sql, &query).await?;
+        let [(flushed, snapshot)]: [(String, _); 1] = self.large_objects.look_after(&mut self.sql, GLANCE).await?;
         let has_told = self.overrides.as_ref().map(|told| told.relations.contains(&list_of_large_objects()));
         if has_told != Some(self.large_objects.may_exist()) {
             return self.read().await;
@@ -131,9 +139,9 @@ impl<'a> SideReadings<'a> {
     }
 
     async fn read(&mut self) -> Result<()> {
-        let (query, sql) = (self.glance_query(), &mut self.sql);
+        let sql = &mut self.sql;
         catalog::begin(sql).await?;
-        let (flushed, snapshot): (String, _) = sql.ask(&query).await?;
+        let (flushed, snapshot): (String, _) = sql.ask(GLANCE).await?;
         let mut overrides = overrides::read_printed(sql).await?;
         if publication::has_strays(sql, self.source).await? {
             self.has_strays.notify_one();
