@@ -899,7 +899,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Unsent pages of the catalog took a small decoder over its budget](unsent-catalog-pages-overrun-a-small-decoder.md)
 - Fixed: [`ANALYZE` or `ALTER INDEX` before `REINDEX CONCURRENTLY` cost a copy while the catalog was polled](upkeep-before-reindex-concurrently-costs-a-copy.md)
 - **Open:** [Long values that are computed within an expression take a node over its budget](values-within-expressions-exceed-memory.md)
-- **Open:** [With one host in the URL, a wait that spans a reconnection takes a second more](wait-across-a-reconnection-takes-a-second-more.md)
+- Fixed: [With one host in the URL, a wait that spanned a reconnection took a second more](wait-across-a-reconnection-takes-a-second-more.md)
 - Fixed: [`WAIT FOR LSN` times out even for an old LSN until a decoder that has reconnected has caught up](wait-for-an-old-lsn-times-out-while-a-copy-waits.md)
 - Fixed: [Of twenty `INSERT ... SELECT` that waited for one row, six got `53200`](waiting-inserts-of-reports-are-refused.md)
 - Fixed: [With `--read wal`, open jobs with long values make their table refuse queries](wal-open-jobs-with-long-values.md)

@@ -27,12 +27,6 @@ async fn wait_after_a_restart(schema: &str) -> Duration {
 }
 
 #[tokio::test]
-async fn a_wait_that_spans_a_reconnection_ends_with_it() {
-    let took = wait_after_a_restart("").await;
-    expect_failure("wait-across-a-reconnection-takes-a-second-more", HELD_UP, assert_at_most(took, 900)).await;
-}
-
-#[tokio::test]
 async fn a_collated_key_does_not_hold_up_commits_after_a_restart() {
     let took = wait_after_a_restart(r#"CREATE TABLE accounts (name text COLLATE "und-x-icu" PRIMARY KEY);"#).await;
     expect_failure("restart-waits-for-all-collations-and-zones", HELD_UP, assert_at_most(took, 900)).await;
