@@ -141,6 +141,10 @@ async fn a_copy_meets_a_new_label_before_the_stream_does() {
     let sender = sql(&source, "SELECT active_pid FROM pg_replication_slots").await[0].parse().unwrap();
     let sender = Pid::from_raw(sender).unwrap();
     kill_process(sender, Signal::STOP).unwrap();
+    // If the stream were past the last reading without the label, the copy would rightly wait for the stream.
+    let readings = || postgres.log().matches("EXECUTE fingerprint").count();
+    let readings_at_stop = readings();
+    wait_for("a reading beyond all that was sent", async || (readings() >= readings_at_stop + 2).then_some(())).await;
     sql(&source, "ALTER TYPE state ADD VALUE 'late'").await;
     sql(&source, "INSERT INTO tasks VALUES (3, 'late')").await;
     sql(&writer, "COMMIT").await;
