@@ -192,6 +192,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [084](084-the-whole-night.md) The whole night
 - [391](391-the-whole-night-again.md) The whole night again
 - [395](395-many-replicas.md) Many replicas behind PostgreSQL
+- [525](525-where-the-time-goes.md) Where the night's time goes
 
 ## Losing the primary
 
