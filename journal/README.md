@@ -99,6 +99,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [343](343-pages-that-point-at-their-children.md) Pages that point at their children
 - [344](344-reading-the-index-alone.md) Reading the index alone
 - [345](345-what-a-short-query-costs.md) What a short query costs
+- [590](590-tokens-for-search.md) Tokens for search, ranges and BRIN
 
 ## The primary
 

@@ -814,9 +814,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A statement could get `53200` without having waited for memory](gatherer-inherits-an-old-wait-in-vain.md)
 - Fixed: [A statement could wait two minutes for memory for its subquery, where one is promised](gatherers-wait-longer-than-a-minute.md)
 - Fixed: [Statements that found no memory for their subqueries waited 10 s each, one after another](gatherers-wait-one-after-another.md)
-- **Open:** [A GIN index takes thirty times a document's size, outside the budget](gin-index-takes-thirty-times-a-documents-size.md)
+- Fixed: [A GIN index took thirty times a document's size, outside the budget](gin-index-takes-thirty-times-a-documents-size.md)
 - Fixed: [An idle transaction in another database kept the catalog polled, so that migrations cost copies](idle-transaction-makes-every-migration-cost-a-copy.md)
 - Fixed: [An index on a wrapper of `text::date` was not used](index-on-a-date-wrapper-is-no-longer-used.md)
+- Fixed: [No index was built under a `CREATE COLLATION`](index-under-the-sources-own-collation-is-never-built.md)
 - Fixed: [A resumed job was read from its start if an older one had just ended](job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A job with a savepoint for each long value is not streamed](job-of-savepoints-and-long-values-is-not-streamed.md)
 - Fixed: [A job that truncated a table often overran the primary's memory](job-that-truncates-often-overruns-the-primary.md)

@@ -33,7 +33,8 @@ pub use freshet_syntax::names::{
 pub use freshet_syntax::types::type_of;
 pub(crate) use functions::json_of_fields;
 pub use functions::{
-    Function, PolymorphicCall, SetColumn, Volatility, frame_distance, frame_place, percentiles_among, set_columns,
+    Function, PolymorphicCall, SetColumn, Threshold, Volatility, frame_distance, frame_place, percentiles_among,
+    set_columns, with_regex_tree,
 };
 pub use output_names::{alias_name, output_name, output_name_given};
 pub use stored_literals::StoredLiterals;

@@ -153,10 +153,76 @@ pub struct Probe {
     /// Ascending and disjoint, whatever the order.
     pub ranges: Vec<EntryRange>,
     pub order: Order,
-    /// Whole entries that a row must have as well, as for containment in a GIN index.
-    pub also: Vec<Vec<u8>>,
+    /// What the entries of a row must meet together. Only [`Probe::of_tokens`] sets it.
+    pub wanted: Option<Wanted>,
     /// If so, a row may come with an empty key, [restored](Index::restore) from its entry alone.
     pub needs_no_keys: bool,
+}
+
+impl Probe {
+    /// Asks an inverted index for the rows whose entries meet `wanted`, in no order.
+    pub fn of_tokens(wanted: Wanted) -> Probe {
+        Probe { ranges: vec![EntryRange::default()], wanted: Some(wanted), ..Probe::default() }
+    }
+}
+
+/// A condition on all the entries of one row. No row meets it by lacking an entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    /// The row has an entry in this range.
+    Within(EntryRange),
+    /// The row meets so many of these, and the number is not zero.
+    AtLeast(usize, Vec<Wanted>),
+}
+
+impl Wanted {
+    /// No row meets this.
+    pub const NOTHING: Wanted = Wanted::AtLeast(1, Vec::new());
+
+    /// The row has this whole entry.
+    pub fn entry(entry: Vec<u8>) -> Wanted {
+        Wanted::Within(EntryRange::equal_to(entry))
+    }
+
+    /// The conjunction. Here and in the result, `None` is a condition that any row may meet.
+    pub fn all(parts: impl IntoIterator<Item = Option<Wanted>>) -> Option<Wanted> {
+        let mut all = Vec::new();
+        for part in parts.into_iter().flatten() {
+            match part {
+                Wanted::AtLeast(needed, inner) if needed == inner.len() => all.extend(inner),
+                part => all.push(part),
+            }
+        }
+        if all.len() > 1 { Some(Wanted::AtLeast(all.len(), all)) } else { all.pop() }
+    }
+
+    /// The disjunction, with `None` as in [`Wanted::all`].
+    pub fn any(parts: impl IntoIterator<Item = Option<Wanted>>) -> Option<Wanted> {
+        let mut any = Vec::new();
+        for part in parts {
+            match part? {
+                Wanted::AtLeast(1, inner) => any.extend(inner),
+                part => any.push(part),
+            }
+        }
+        if any.len() == 1 { any.pop() } else { Some(Wanted::AtLeast(1, any)) }
+    }
+
+    /// Whether a row that has these entries meets the condition.
+    pub fn is_met_by(&self, entries: &Entries) -> bool {
+        match self {
+            Wanted::Within(range) => entries.iter().any(|entry| range.entries.contains(entry.bytes)),
+            Wanted::AtLeast(needed, parts) => parts.iter().filter(|it| it.is_met_by(entries)).nth(needed - 1).is_some(),
+        }
+    }
+
+    /// How many ranges the condition has.
+    pub fn range_count(&self) -> usize {
+        match self {
+            Wanted::Within(_) => 1,
+            Wanted::AtLeast(_, parts) => parts.iter().map(Wanted::range_count).sum(),
+        }
+    }
 }
 
 /// What an [`IndexScan`] found next.

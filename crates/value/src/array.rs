@@ -29,6 +29,15 @@ pub(crate) fn open<'a>(value: impl Into<Field<'a>>) -> SqlResult<(Vec<Dimension>
     Ok((dimensions, cursor))
 }
 
+/// Goes through the elements of a stored array of any length, and holds none of them.
+pub fn each_element<'a>(array: Field<'a>, mut visit: impl FnMut(Field<'a>) -> SqlResult<()>) -> SqlResult<()> {
+    let (_, mut cursor) = open(array)?;
+    while !cursor.is_empty() {
+        visit(Field::decode(&mut cursor)?)?;
+    }
+    Ok(())
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dimension {
     pub length: i32,

@@ -8,11 +8,11 @@
 use std::collections::BTreeMap;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
-use serde::de::{MapAccess, Visitor};
+use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use crate::error::check_length;
+use crate::error::{check_length, mistyped};
 use crate::locale::Encoding;
 use crate::{format, numeric};
 
@@ -37,10 +37,7 @@ impl Jsonb {
 
     /// `digit_bytes` counts what the numbers take, since a short exponent makes a long one.
     fn read(raw: &RawValue, depth: usize, digit_bytes: &mut usize) -> SqlResult<Jsonb> {
-        if depth > DEPTH_MAX {
-            let message = format!("a jsonb value is nested more than {DEPTH_MAX} deep");
-            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
-        }
+        check_depth(depth)?;
         let (text, mut inner) = (raw.get(), |raw| Jsonb::read(raw, depth + 1, digit_bytes));
         Ok(match text.as_bytes()[0] {
             b'n' => Jsonb::Null,
@@ -191,6 +188,49 @@ pub fn string_of(quoted: &str) -> SqlResult<String> {
 
 pub fn quoted(text: &str) -> String {
     serde_json::to_string(text).expect("writing to memory")
+}
+
+/// Is shown the key, if any, and the text of one member of an array or an object.
+type VisitMember<'v> = &'v mut dyn FnMut(Option<&str>, &str) -> SqlResult<()>;
+
+/// Goes through the members of a stored array or object, and holds none of them.
+pub fn each_member(text: &str, depth: usize, visit: VisitMember<'_>) -> SqlResult<()> {
+    check_depth(depth)?;
+    serde_json::Deserializer::from_str(text).deserialize_any(EachMember(visit)).map_err(|_| mistyped())?
+}
+
+fn check_depth(depth: usize) -> SqlResult<()> {
+    if depth <= DEPTH_MAX {
+        return Ok(());
+    }
+    let message = format!("a jsonb value is nested more than {DEPTH_MAX} deep");
+    Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message))
+}
+
+struct EachMember<'v>(VisitMember<'v>);
+
+impl<'a> Visitor<'a> for EachMember<'_> {
+    type Value = SqlResult<()>;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("an array or an object")
+    }
+
+    fn visit_seq<S: SeqAccess<'a>>(self, mut items: S) -> Result<SqlResult<()>, S::Error> {
+        let mut outcome = Ok(());
+        while let Some(item) = items.next_element::<&RawValue>()? {
+            outcome = outcome.and_then(|()| self.0(None, item.get()));
+        }
+        Ok(outcome)
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut pairs: M) -> Result<SqlResult<()>, M::Error> {
+        let mut outcome = Ok(());
+        while let Some((key, item)) = pairs.next_entry::<String, &RawValue>()? {
+            outcome = outcome.and_then(|()| self.0(Some(&key), item.get()));
+        }
+        Ok(outcome)
+    }
 }
 
 struct Members<'a>(Vec<(String, &'a RawValue)>);

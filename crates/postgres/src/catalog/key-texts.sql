@@ -18,7 +18,9 @@ WITH keyed (relation, kind, oid, expressions, predicate) AS (
             CASE kind WHEN 'Index' THEN regexp_replace(trees, ':funcid \d+', '', 'g') ELSE trees END,
             ':(vartype|\w*collid|\w*typmod|location|list_start|list_end|constvalue) \d+', '', 'g'
         ) !~ '\d{5}'
-        AND ARRAY(SELECT (regexp_matches(trees, ':consttype (\d+)', 'g'))[1]::oid) <@ $BUILT_IN::oid[]
+        AND ARRAY(SELECT (regexp_matches(trees, ':consttype (\d+)', 'g'))[1]::oid) <@ ($BUILT_IN::oid[]
+            -- The same goes for the name of a configuration or a dictionary of text search, and printing one never fails.
+            || CASE kind WHEN 'Index' THEN ARRAY['regconfig'::regtype, 'regdictionary'::regtype]::oid[] END)
     ) AS is_certain
     FROM keyed, concat(expressions, predicate) AS trees
 )

@@ -1,6 +1,7 @@
 //! What the functions in C of `hstore`, `ltree` and `pg_trgm` do. Each is named by its extension and its
 //! symbol. The binder gives a call the types that the source declares for it.
 
+use freshet_context::Context;
 use freshet_types::{SqlResult, Type, Value};
 use freshet_value::error::{check_length, mistyped};
 use freshet_value::format::parse_text;
@@ -11,7 +12,27 @@ use super::polymorphic::Slot::Any;
 use super::polymorphic::{Polymorphic, function};
 use super::{Arguments, Body, list, text};
 
-const THRESHOLD_SETTING: &str = "pg_trgm.similarity_threshold";
+/// A setting of `pg_trgm` that says how similar is similar enough.
+#[derive(Clone, Copy)]
+pub struct Threshold {
+    setting: &'static str,
+    default: &'static str,
+}
+
+impl Threshold {
+    /// That of the operator `%`.
+    pub const SIMILARITY: Threshold = Threshold { setting: "pg_trgm.similarity_threshold", default: "0.3" };
+
+    /// The session's value.
+    pub fn get(self, context: &Context) -> SqlResult<f64> {
+        let text = super::settings::extensions_value_of(self.setting, context)?.unwrap_or(self.default);
+        if let Value::Float(value) = parse_text(text, Type::Float8, &context.locale)? {
+            Ok(value)
+        } else {
+            Err(mistyped())
+        }
+    }
+}
 
 const fn stand_in(name: &'static str, body: Body) -> Polymorphic {
     function(name, &[Any], Any, body).variadic()
@@ -130,9 +151,5 @@ fn similarity(a: Arguments<'_>) -> SqlResult<f32> {
 }
 
 fn is_similar(a: Arguments<'_>) -> SqlResult<Value> {
-    let threshold = super::settings::extensions_value_of(THRESHOLD_SETTING, a.context)?.unwrap_or("0.3");
-    let Value::Float(threshold) = parse_text(threshold, Type::Float8, &a.context.locale)? else {
-        return Err(mistyped());
-    };
-    truth(f64::from(similarity(a)?) >= threshold)
+    truth(f64::from(similarity(a)?) >= Threshold::SIMILARITY.get(a.context)?)
 }

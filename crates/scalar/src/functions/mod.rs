@@ -32,6 +32,7 @@ use std::cmp::Reverse;
 use std::fmt;
 
 pub use calendar::frame_distance;
+pub use extensions::Threshold;
 use freshet_context::Context;
 use freshet_types::row::Field;
 use freshet_types::{Interval, SqlError, SqlResult, SqlState, Type, Value};
@@ -47,6 +48,7 @@ pub use math::frame_place;
 pub use ordered::percentiles_among;
 use polymorphic::Polymorphic;
 pub use polymorphic::{CollationUse, PolymorphicCall};
+pub use regex::with_regex_tree;
 pub use sets::{SetColumn, set_columns};
 pub(super) use text::md5;
 

@@ -28,8 +28,8 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
         Ok(Query::of_web_search(words(a)?, configuration(a)?)?.to_value())
     })
     .optional(1),
-    function("@@", &[VECTOR, QUERY], BOOL, |a| query(a, 1)?.matches(&vector(a, 0)?).map(Value::Bool)),
-    function("@@", &[QUERY, VECTOR], BOOL, |a| query(a, 0)?.matches(&vector(a, 1)?).map(Value::Bool)),
+    function("@@", &[VECTOR, QUERY], BOOL, |a| matches(&query(a, 1)?, a.text(0)?)),
+    function("@@", &[QUERY, VECTOR], BOOL, |a| matches(&query(a, 0)?, a.text(1)?)),
     function("&&", &[QUERY, QUERY], QUERY, |a| Ok(query(a, 0)?.joined(true, query(a, 1)?).to_value())),
     function("||", &[QUERY, QUERY], QUERY, |a| Ok(query(a, 0)?.joined(false, query(a, 1)?).to_value())),
     function("||", &[VECTOR, VECTOR], VECTOR, |a| Ok(vector(a, 0)?.followed_by(vector(a, 1)?).to_value())),
@@ -65,6 +65,10 @@ fn vector(a: Arguments<'_>, index: usize) -> SqlResult<Vector> {
 
 fn query(a: Arguments<'_>, index: usize) -> SqlResult<Query> {
     Query::parse(a.text(index)?)
+}
+
+fn matches(query: &Query, stored: &str) -> SqlResult<Value> {
+    query.matches(&query.relevant_part(stored)?).map(Value::Bool)
 }
 
 fn plain_query(a: Arguments<'_>, is_phrase: bool) -> SqlResult<Value> {

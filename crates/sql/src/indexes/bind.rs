@@ -13,6 +13,9 @@ use freshet_types::index::IndexId;
 use freshet_types::{Column, SqlError, SqlResult, Table, Type, Value};
 use freshet_value::compare::ValueSet;
 use freshet_value::format::type_oid;
+use freshet_value::known::Known;
+use freshet_value::known::letters::has_wide_letters;
+use freshet_value::known::text_search::Configuration;
 use freshet_value::locale::{Collation, Derivation, Locale};
 use freshet_value::sort_key::needs_key;
 use freshet_value::typing::{element_type, is_string};
@@ -20,7 +23,7 @@ use sha2::{Digest, Sha256};
 use sqlparser::ast;
 
 use super::kept::{KeptIndex, Kind};
-use super::part::{Form, Part};
+use super::part::{Form, Part, Tokens};
 use super::restore::Origin;
 use crate::plan::walk::{conjuncts, each_part};
 use crate::routines::{Caller, depends_on_session, is_same_everywhere};
@@ -49,7 +52,9 @@ pub fn bind(
     context: &Arc<Context>,
     caller: Caller<'_>,
 ) -> SqlResult<KeptIndex> {
-    let kind = kind_of(definition)?;
+    if !["btree", "hash", "gin", "gist", "spgist", "brin"].contains(&&*definition.method) {
+        return Err(SqlError::unsupported(format_args!("the index method {}", definition.method)));
+    }
     // The first binding finds the inputs, and the second numbers the columns among those.
     let mut columns = Vec::new();
     Expressions::bind(definition, table, &table.columns, caller)?.each_node(|node| {
@@ -69,6 +74,8 @@ pub fn bind(
     if !is_immutable {
         return Err(depends_on_session());
     }
+    let kind = expressions.kind(&definition.method);
+    expressions.check_configurations(&caller.context.locale)?;
 
     let numbers: Vec<i16> = table.column_numbers().collect();
     let places: Vec<usize> = columns.iter().map(|&column| numbers[column] as usize - 1).collect();
@@ -112,18 +119,20 @@ fn equates_as(key: &KeyPart, ty: Type) -> bool {
     }
 }
 
-fn kind_of(definition: &SourceIndex) -> SqlResult<Kind> {
-    let mut classes = definition.keys.iter().map(|key| key.operator_class.as_str());
-    match definition.method.as_str() {
-        "btree" | "hash" => Ok(Kind::Sorted),
-        "gin" => {
-            match classes.clone().find(|class| !matches!(*class, "array_ops" | "jsonb_ops" | "jsonb_path_ops" | "")) {
-                Some(class) => Err(SqlError::unsupported(format_args!("the operator class {class}"))),
-                None => Ok(Kind::Inverted { has_names: classes.any(|class| matches!(class, "jsonb_ops" | "")) }),
-            }
-        }
-        method => Err(SqlError::unsupported(format_args!("the index method {method}"))),
-    }
+/// What an index of any method but `btree` and `hash` finds within a value, unless it takes that whole.
+fn tokens_of(key: &KeyPart, ty: Type) -> Option<Tokens> {
+    let class = &key.operator_class;
+    Some(match (ty, Known::of(ty)) {
+        (Type::Text, _) if class.ends_with("_trgm_ops") => Tokens::Trigrams,
+        (Type::Array(_), _) => Tokens::Elements,
+        (Type::Jsonb, _) => Tokens::Document { has_names: class != "jsonb_path_ops" },
+        (Type::Inet, _) if matches!(&**class, "inet_ops" | "inet_inclusion_ops") => Tokens::Network,
+        (_, Some(Known::Hstore)) => Tokens::Pairs,
+        (_, Some(Known::TsVector)) => Tokens::Lexemes,
+        (_, Some(Known::Range(bounds))) => Tokens::Ends(bounds),
+        (_, Some(Known::Ltree)) => Tokens::Path,
+        _ => return None,
+    })
 }
 
 impl Expressions {
@@ -138,6 +147,33 @@ impl Expressions {
             predicate.extend(conjuncts(&binder.argument(&parse(sql)?, Type::Bool, "WHERE")?).into_iter().cloned());
         }
         Ok(Expressions { parts, predicate, calls_source: !binder.routine_uses.is_empty(), sets: binder.sets })
+    }
+
+    /// Only in a B-tree does a later part depend on the earlier ones. So BRIN over one column becomes
+    /// a B-tree, and over several an inverted index with a token for each.
+    fn kind(&self, method: &str) -> Kind {
+        match &self.parts[..] {
+            [only] if !matches!(only.form, Form::Tokens(_)) => Kind::Sorted,
+            _ if method == "btree" => Kind::Sorted,
+            _ => Kind::Inverted,
+        }
+    }
+
+    /// Fails unless the configurations of text search are ours. Entries are made with no overrides at
+    /// hand, and so would be those of the unaltered ones.
+    fn check_configurations(&self, locale: &Locale) -> SqlResult<()> {
+        let makes_lexemes =
+            |it: &Part| it.form == Form::Tokens(Tokens::Lexemes) && !matches!(it.value, Expr::Column(_));
+        if locale.overrides.have_any_altered_text_search() && self.parts.iter().any(makes_lexemes) {
+            return Err(SqlError::unsupported("making lexemes while the source has an altered configuration"));
+        }
+        let mut outcome = Ok(());
+        self.each_node(|node| {
+            if let Some([Expr::Constant(Value::Text(name)), _]) = arguments_of_to_tsvector(node) {
+                outcome = outcome.clone().and(Configuration::named(name, locale).map(drop));
+            }
+        });
+        outcome
     }
 
     fn each_node(&self, mut visit: impl FnMut(&Expr)) {
@@ -160,6 +196,9 @@ impl Expressions {
             if let Form::Collated(number) | Form::Keyed(Some(number)) = part.form {
                 collations.push(number);
             }
+            if part.form == Form::Tokens(Tokens::Trigrams) {
+                add(&(has_wide_letters(locale), char::UNICODE_VERSION));
+            }
             match (part.ty, element_type(part.ty)) {
                 (Type::Citext(_), _) | (_, Some(Type::Citext(_))) => {
                     collations.extend(locale.collations.get(&Derivation::Default).map(Collation::number));
@@ -176,6 +215,9 @@ impl Expressions {
                 Expr::Call(..) | Expr::Routine(..) | Expr::Generic(..) | Expr::Polymorphic(..) | Expr::Cast { .. }
             );
             collations.extend(collation_of(node));
+            if arguments_of_to_tsvector(node).is_some() {
+                collations.extend(locale.collations.get(&Derivation::Default).map(Collation::number));
+            }
         });
         if computes {
             // A release may mend a function, and some differ with PostgreSQL's version.
@@ -202,16 +244,19 @@ fn bind_part(key: &KeyPart, method: &str, table: &Table, binder: &mut Binder<'_>
         value.collation = Derivation::Explicit(name.as_str().into());
     }
     let ty = comparison_type([&value])?;
+    let tokens = tokens_of(key, ty).filter(|_| !matches!(method, "btree" | "hash"));
     // Only text is kept in a collation's order, and only if this machine has that. Equality needs none.
-    let is_sorted = method == "btree" && is_string(ty) && !key.operator_class.ends_with("_pattern_ops");
+    let is_sorted =
+        method != "hash" && tokens.is_none() && is_string(ty) && !key.operator_class.ends_with("_pattern_ops");
     let collation = match is_sorted.then(|| binder.collation_for(Purpose::Order, ty, [&value])) {
         Some(Ok(collation)) => collation,
         _ => binder.collation_for(Purpose::Equality, ty, [&value])?,
     };
-    if method == "gin" && (collation.is_some() || !matches!(ty, Type::Array(_) | Type::Jsonb)) {
-        return Err(SqlError::unsupported("a GIN index of this type or collation"));
+    if tokens.is_some() && collation.is_some() {
+        return Err(SqlError::unsupported("an inverted index under a nondeterministic collation"));
     }
     let form = match (ty, collation.map(Collation::number)) {
+        _ if let Some(tokens) = tokens => Form::Tokens(tokens),
         (Type::Enum(_), _) => Form::Plain,
         (_, number) if needs_key(ty) => Form::Keyed(number),
         (_, Some(number)) => Form::Collated(number),
@@ -219,7 +264,11 @@ fn bind_part(key: &KeyPart, method: &str, table: &Table, binder: &mut Binder<'_>
         (_, None) => Form::Plain,
     };
     Ok(Part {
-        key: if form == Form::Plain { value.expr.clone() } else { binder.comparable(value.clone(), ty, collation)? },
+        key: if matches!(form, Form::Plain | Form::Tokens(_)) {
+            value.expr.clone()
+        } else {
+            binder.comparable(value.clone(), ty, collation)?
+        },
         value: value.expr,
         ty,
         form,
@@ -232,6 +281,13 @@ fn parse(sql: &str) -> SqlResult<ast::Expr> {
     match parse_query(&format!("SELECT {sql}"))?.body.as_select().map(|select| &select.projection[..]) {
         Some([ast::SelectItem::UnnamedExpr(expr)]) => Ok(expr.clone()),
         _ => Err(SqlError::unsupported(sql)),
+    }
+}
+
+fn arguments_of_to_tsvector(node: &Expr) -> Option<&[Expr]> {
+    match node {
+        Expr::Polymorphic(call, arguments) if call.function.name == "to_tsvector" => Some(arguments),
+        _ => None,
     }
 }
 

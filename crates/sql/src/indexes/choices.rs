@@ -88,8 +88,8 @@ impl FromStr for AddedIndex {
             return Err("a replica cannot keep an index unique; leave out UNIQUE".to_owned());
         }
         let method = index.using.as_ref().map_or("btree".to_owned(), |method| method.to_string().to_lowercase());
-        if !matches!(&*method, "btree" | "hash" | "gin") {
-            return Err(format!("the method must be btree, hash or gin, not {method}"));
+        if !matches!(&*method, "btree" | "hash" | "gin" | "gist" | "spgist" | "brin") {
+            return Err(format!("the method must be btree, hash, gin, gist, spgist or brin, not {method}"));
         }
         let reference = |name| Reference::of(name).map_err(|error| error.message.clone());
         let table = reference(&index.table_name)?;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use freshet_types::index::{CannotTell, Entries, Index, IndexId};
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
-use freshet_types::{SqlResult, Value};
+use freshet_types::{SqlError, SqlResult, Value};
 use freshet_value::compare::ValueSet;
 use freshet_value::locale::Locale;
+use rustc_hash::FxHashSet;
 
 use super::part::Part;
 use super::restore::{Origin, append_nulls};
@@ -18,6 +19,10 @@ use crate::statement::Context;
 
 /// An index with no more inputs than this reads them without allocating.
 const INLINE_INPUTS: usize = 6;
+/// A value's first tokens are not looked at for repeats, which the store drops anyway.
+const TOKENS_WITH_REPEATS: usize = 2048;
+/// A value with more distinct tokens gets none, and its row is a candidate for every probe.
+const TOKENS_MAX: usize = 100_000;
 
 /// An index whose definition has been bound to one definition of its table.
 pub struct KeptIndex {
@@ -45,8 +50,8 @@ pub struct KeptIndex {
 pub enum Kind {
     /// One entry, with each [part](super::part) in turn.
     Sorted,
-    /// An entry for each [token](super::tokens). `has_names` says that a `jsonb` has those for `?`.
-    Inverted { has_names: bool },
+    /// An entry for each [token](super::tokens) of each part.
+    Inverted,
 }
 
 impl KeptIndex {
@@ -101,12 +106,8 @@ impl KeptIndex {
 
     fn write_part(&self, number: usize, value: Field<'_>, out: &mut Entries) -> SqlResult<()> {
         let part = &self.parts[number];
-        if let Kind::Inverted { has_names } = self.kind {
-            let take = &mut |token: &[u8]| {
-                out.bytes().extend_from_slice(token);
-                out.end_entry();
-            };
-            return Tokenizer { part: number as u8, locale: self.locale(), take }.value(value, part.ty, has_names);
+        if self.kind == Kind::Inverted {
+            return self.write_tokens(number, value, out);
         }
         part.append_value(value, self.locale(), out.bytes())?;
         if number + 1 < self.parts.len() {
@@ -115,6 +116,26 @@ impl KeptIndex {
             out.end_entry();
         }
         Ok(())
+    }
+
+    /// Drops repeats as they are met, since a long document may have millions.
+    fn write_tokens(&self, number: usize, value: Field<'_>, out: &mut Entries) -> SqlResult<()> {
+        let (mut count, mut seen) = (0, FxHashSet::<Box<[u8]>>::default());
+        let mut take = |token: &[u8]| {
+            count += 1;
+            if count <= TOKENS_WITH_REPEATS
+                || seen.len() <= TOKENS_MAX && !seen.contains(token) && seen.insert(token.into())
+            {
+                out.bytes().extend_from_slice(token);
+                out.end_entry();
+            }
+        };
+        Tokenizer::of(self.locale(), number).value(value, &self.parts[number], &mut take)?;
+        if seen.len() > TOKENS_MAX {
+            Err(SqlError::unsupported("indexing a value with so many tokens"))
+        } else {
+            Ok(())
+        }
     }
 }
 

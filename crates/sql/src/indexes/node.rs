@@ -44,7 +44,7 @@ pub struct TableIndexes {
     table: Arc<Table>,
     /// Held so that no other collations get their address.
     _collations: Arc<Collations>,
-    /// Those that the source's functions were found in, if an index may call one.
+    /// Those that the source's functions and collations were found in, if an index may use one.
     overrides: Option<Arc<SourceOverrides>>,
     pub(super) all: Vec<(SourceIndex, Fate)>,
 }
@@ -84,7 +84,8 @@ impl Indexes {
         let overrides = table
             .indexes
             .iter()
-            .any(may_call_source)
+            .chain(self.choices.added_to(table))
+            .any(|index| needs_overrides(index, table))
             .then(|| Arc::new(SourceOverrides::read(view).unwrap_or_default()));
         let mut calling = Context::clone(&context);
         calling.locale.overrides = overrides.clone().unwrap_or_default();
@@ -154,11 +155,17 @@ impl TableIndexes {
     }
 }
 
-/// The source prints each function of its own behind its schema and a dot.
-fn may_call_source(index: &SourceIndex) -> bool {
+/// Whether the index may use a function or a collation of the source's own, or a configuration of text search.
+fn needs_overrides(index: &SourceIndex, table: &Table) -> bool {
+    let is_named = |collation: &Option<String>| collation.as_ref().is_some_and(|name| name != "C");
     let keys =
         index.keys.iter().filter_map(|key| if let KeyValue::Expression(sql) = &key.value { Some(sql) } else { None });
-    keys.chain(&index.predicate).any(|sql| sql.contains('.'))
+    // The source prints each function of its own behind its schema and a dot.
+    let needs = |sql: &String| {
+        [".", "to_ts", "COLLATE"].iter().any(|mark| sql.contains(mark))
+            || table.columns.iter().any(|column| is_named(&column.collation))
+    };
+    index.keys.iter().any(|key| is_named(&key.collation)) || keys.chain(&index.predicate).any(needs)
 }
 
 /// Whether the index has only the primary key's first columns, in the order in which they are stored.

@@ -53,6 +53,30 @@ pub enum Form {
     Collated(usize),
     /// A `citext`, a `jsonb` or an array becomes its [sort key](SortKeys).
     Keyed(Option<usize>),
+    /// In an inverted index, the value becomes any number of [tokens](super::tokens).
+    Tokens(Tokens),
+}
+
+/// What the tokens of a value stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tokens {
+    /// Those of an array.
+    Elements,
+    /// The scalars of a `jsonb`, and perhaps the names that `?` looks for.
+    Document {
+        has_names: bool,
+    },
+    /// The keys and the pairs of an `hstore`.
+    Pairs,
+    /// Those of a `tsvector`.
+    Lexemes,
+    Trigrams,
+    /// The ends of a range, which have this type.
+    Ends(Type),
+    /// An `ltree`.
+    Path,
+    /// The network of an `inet`.
+    Network,
 }
 
 /// What has been appended of a value.
@@ -71,6 +95,7 @@ impl Part {
         let collation = |number| locale.collations.numbered(number).ok_or_else(mistyped);
         let key: Cow<[u8]> = match (self.form, value) {
             (Form::Plain, _) | (_, Field::Null) => return Ok(self.append_key(value, out)),
+            (Form::Tokens(_), _) => unreachable!("tokens are no part of a key"),
             (Form::Unpadded, _) => self.text(value)?.as_bytes().into(),
             (Form::Collated(number), _) => collation(number)?.sort_key(self.text(value)?)?.into(),
             (Form::Keyed(number), _) => {

@@ -1,9 +1,29 @@
 //! What text search and trigrams take for letters, and their lower case.
 
-use freshet_types::settings::CollationProvider;
+use freshet_types::settings::{CollationDefinition, CollationProvider};
 use freshet_types::{SqlError, SqlResult};
 
 use crate::locale::{Derivation, Encoding, Locale};
+
+/// Whether the source knows letters beyond ASCII, whichever library it asks.
+pub fn has_wide_letters(locale: &Locale) -> bool {
+    // Before PostgreSQL 19 another provider leaves that to the C library, in a locale that we are not told.
+    let is_wide = |it: &CollationDefinition| {
+        (it.provider == CollationProvider::Libc || locale.conventions.major_version >= 19)
+            && !["C", "POSIX", ""].contains(&it.ctype.as_str())
+    };
+    locale.conventions.encoding == Encoding::Utf8
+        && locale.collations.get(&Derivation::Default).is_ok_and(|it| is_wide(it.definition()))
+}
+
+/// Whether every library that [knows letters beyond ASCII](has_wide_letters) takes this for one.
+pub fn is_agreed_letter(character: char) -> bool {
+    matches!(
+        character,
+        'À'..='Ö' | 'Ø'..='ö' | 'ø'..='ž' | 'Α'..='Ρ' | 'Σ'..='ώ' | 'Ѐ'..='џ' | 'א'..='ת' | 'ء'..='غ' | 'ف'..='ي'
+            | 'ぁ'..='ゖ' | 'ァ'..='ヺ' | '一'..='龥' | '가'..='힣'
+    )
+}
 
 /// `text` in lower case, in which [`char::is_alphabetic`] tells the source's letters from the rest.
 ///

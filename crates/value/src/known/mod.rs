@@ -3,7 +3,7 @@
 
 pub mod hstore;
 pub mod json_path;
-mod letters;
+pub mod letters;
 pub mod ltree;
 pub mod position;
 pub mod range;

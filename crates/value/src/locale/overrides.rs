@@ -71,6 +71,11 @@ impl SourceOverrides {
         self.listed.other_names.altered_text_search.contains(name)
     }
 
+    /// Whether any built-in configuration of text search has been altered.
+    pub fn have_any_altered_text_search(&self) -> bool {
+        !self.listed.other_names.altered_text_search.is_empty()
+    }
+
     /// The digests of the view's definition: one, or several while it is changing.
     pub fn view_digests(&self, schema: &str, name: &str) -> impl Iterator<Item = i64> {
         let entry = |digest| (schema.to_owned(), name.to_owned(), digest);

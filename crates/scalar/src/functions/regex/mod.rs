@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::error::check_length;
+use freshet_value::locale::Collation;
+use regex_syntax::hir::Hir;
 
 use self::search::Compiled;
 use self::translate::{Flags, of_similar};
@@ -60,6 +62,16 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     searching("regexp_replace", &[TEXT; 4], TEXT, replace).optional(1),
     searching("regexp_split_to_array", &[TEXT; 3], TEXTS, split).optional(1),
 ];
+
+/// Shows `look` the syntax tree of a pattern, in which classes and the cases of letters are spelled out.
+pub fn with_regex_tree<T>(
+    pattern: &str,
+    flags: &str,
+    collation: Option<&Collation>,
+    look: impl FnOnce(&Hir) -> T,
+) -> SqlResult<T> {
+    Ok(look(&Compiled::for_text("", pattern, Flags::default().with(flags)?, collation)?.tree))
+}
 
 fn compile(a: Arguments<'_>, pattern: &str, flags: &str) -> SqlResult<Arc<Compiled>> {
     Compiled::for_text(a.text(0)?, pattern, Flags::default().with(flags)?, a.collated)

@@ -37,7 +37,7 @@ thread_local! {
 pub struct Compiled {
     key: (String, Flags, Option<u64>),
     translation: Translation,
-    tree: Hir,
+    pub tree: Hir,
     regex: Regex,
     /// For an expression that is not plain.
     longest: OnceLock<Option<Regex>>,

@@ -5,11 +5,11 @@ use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
 
 use super::guard::Guard;
-use super::terms::{Bound, Containment, Needle, Side, Values};
-use crate::indexes::{Form, KeptIndex, Kind, Part};
+use super::terms::{Bound, Needle, Operator, Side, Test, Values};
+use crate::indexes::{Form, KeptIndex, Part, Tokens};
 use crate::plan::access::IsKnown;
 use crate::plan::walk::{is_same_node, operands};
-use crate::scalar::Expr;
+use crate::scalar::{Expr, Threshold};
 
 /// Compares a query's expressions with an index's.
 pub struct Matcher<'a> {
@@ -169,28 +169,68 @@ impl Matcher<'_> {
         }
     }
 
-    /// The condition as a question to an inverted index.
-    pub fn containment(&mut self, condition: &Expr) -> Option<Containment> {
-        let (symbol, arguments) = match condition {
-            Expr::Call(function, arguments) => (function.name, arguments),
-            Expr::Polymorphic(call, arguments) => (call.function.name, arguments),
+    /// What the condition asks of a part that has `tokens`, if those can serve it.
+    pub fn operator(&mut self, part: &Part, tokens: Tokens, condition: &Expr) -> Option<Test> {
+        let (name, arguments, collation) = match condition {
+            Expr::Call(function, arguments) => (function.name, &arguments[..], None),
+            Expr::Polymorphic(call, arguments) => (call.function.name, &arguments[..], call.collation),
             Expr::Generic(call, arguments) if call.collation.is_none() => match call.function {
-                Generic::Contains => ("@>", arguments),
-                Generic::Overlaps => ("&&", arguments),
+                Generic::Contains => ("@>", &arguments[..], None),
+                Generic::Overlaps => ("&&", &arguments[..], None),
                 _ => return None,
             },
+            Expr::Compare { comparison: Comparison::Equal, operands } => ("=", &operands[..], None),
             _ => return None,
         };
-        let [left, right] = &arguments[..] else { return None };
-        let (own, value) = match symbol {
-            "<@" => (right, left),
-            "&&" if (self.is_known)(left) => (right, left),
-            "@>" | "&&" => (left, right),
-            "?" | "?|" | "?&" if self.index.kind == (Kind::Inverted { has_names: true }) => (left, right),
-            _ => return None,
-        };
-        let part = self.index.parts.iter().position(|part| self.is_same(&part.value, own))?;
-        let (is_names, needs_all) = (symbol.starts_with('?'), !matches!(symbol, "&&" | "?|"));
-        (self.is_known)(value).then(|| Containment { part, value: value.clone(), is_names, needs_all })
+        (0..arguments.len().min(2)).find_map(|own| {
+            let operator = operator_named(if own == 0 { name } else { commuted(name)? }, tokens, collation)?;
+            let others = || arguments.iter().enumerate().filter(|(at, _)| *at != own).map(|(_, it)| it);
+            let fits = others().all(self.is_known) && self.is_same(&part.value, &arguments[own]);
+            fits.then(|| Test::Operator(operator, others().cloned().collect()))
+        })
     }
+}
+
+/// The function that gives the same result for exchanged operands, where that is known.
+fn commuted(name: &str) -> Option<&str> {
+    const PAIRS: [[&str; 2]; 5] = [
+        ["@>", "<@"],
+        ["<<", ">>"],
+        ["<<=", ">>="],
+        ["hstore hstore_contains", "hstore hstore_contained"],
+        ["ltree ltree_isparent", "ltree ltree_risparent"],
+    ];
+    let is_symmetric = matches!(name, "=" | "&&" | "@@" | "-|-" | "pg_trgm similarity_op");
+    let other = |pair: &[&'static str; 2]| pair.iter().position(|&it| it == name).map(|at| pair[1 - at]);
+    PAIRS.iter().find_map(other).or(is_symmetric.then_some(name))
+}
+
+fn operator_named(name: &str, tokens: Tokens, collation: Option<usize>) -> Option<Operator> {
+    use Tokens::*;
+    Some(match (tokens, name) {
+        (Elements | Document { .. } | Ends(_), "@>")
+        | (Pairs, "hstore hstore_contains")
+        | (Path, "ltree ltree_isparent")
+        | (Network, ">>" | ">>=") => Operator::Contains,
+        (Ends(_), "<@") | (Path, "ltree ltree_risparent") | (Network, "<<" | "<<=" | "=") => Operator::IsContained,
+        (Elements | Ends(_) | Network, "&&") => Operator::Overlaps,
+        (Ends(_), "<<") => Operator::IsBefore,
+        (Ends(_), ">>") => Operator::IsAfter,
+        (Ends(_), "-|-") => Operator::Adjoins,
+        (Document { has_names: true }, "?" | "?|") | (Pairs, "hstore hstore_exists" | "hstore hstore_exists_any") => {
+            Operator::HasNames { needs_all: false }
+        }
+        (Document { has_names: true }, "?&") | (Pairs, "hstore hstore_exists_all") => {
+            Operator::HasNames { needs_all: true }
+        }
+        (Lexemes, "@@") => Operator::Matches,
+        (Trigrams, "=") => Operator::Equals,
+        (Trigrams, "starts_with") => Operator::StartsWith,
+        (Trigrams, "~~" | "~~*" | "collated ~~*") => Operator::Like,
+        (Trigrams, "~") => Operator::Regex { flags: "", collation },
+        (Trigrams, "~*") => Operator::Regex { flags: "i", collation },
+        (Trigrams, "matches each") => Operator::EachPattern { collation },
+        (Trigrams, "pg_trgm similarity_op") => Operator::Resembles(Threshold::SIMILARITY),
+        _ => return None,
+    })
 }

@@ -12,12 +12,15 @@
 //! [keys](super::access), those need only *include* the rows that match.
 
 mod counting;
+mod estimate;
 mod guard;
 mod matching;
 mod ordering;
+mod patterns;
 mod predicate;
 mod ranges;
 mod terms;
+mod wanted;
 
 use std::sync::Arc;
 
@@ -29,10 +32,10 @@ use self::guard::Guard;
 use self::matching::Matcher;
 pub use self::ordering::Ordered;
 pub use self::ranges::Contents;
-use self::terms::{Bound, Containment, Needle};
+use self::terms::{Bound, Needle, Question, Test};
 use super::access::IsKnown;
 use super::walk::{conjuncts, is_same};
-use crate::indexes::{KeptIndex, Kind};
+use crate::indexes::{Form, KeptIndex, Kind, Part};
 use crate::scalar::Expr;
 
 /// An OR with more options than this is left to the filter, unless it is a list of one part's values.
@@ -95,7 +98,8 @@ pub struct Search {
 enum Sought {
     /// The entries that any of these has. There is at least one.
     Branches(Vec<Branch>),
-    Tokens(Containment),
+    /// The rows that meet all of these. There is at least one.
+    Tokens(Vec<Question>),
 }
 
 /// What some conditions, which an AND connects, say of an index's parts.
@@ -143,10 +147,7 @@ impl Search {
                 split.branches
             }))
         } else {
-            let mut found = conditions.iter().enumerate();
-            let (position, containment) = found.find_map(|(at, it)| Some((at, matcher.containment(it)?)))?;
-            used.add(position);
-            Sought::Tokens(containment)
+            Sought::Tokens(Some(questions(&mut matcher, conditions, &mut used)).filter(|it| !it.is_empty())?)
         };
         Some(Search { index: index.clone(), first, sought, guards: matcher.guards, constant_parts, used, is_loose })
     }
@@ -188,7 +189,7 @@ impl Search {
     pub fn values(&self) -> Vec<&Expr> {
         let mut values: Vec<_> = self.guards.iter().flat_map(Guard::values).collect();
         match &self.sought {
-            Sought::Tokens(containment) => values.push(&containment.value),
+            Sought::Tokens(questions) => values.extend(questions.iter().flat_map(Question::values)),
             Sought::Branches(branches) => {
                 for Branch { leading, bounds, .. } in branches {
                     values.extend(leading.iter().flatten().filter_map(Needle::value));
@@ -203,7 +204,16 @@ impl Search {
     pub fn typical_rows(&self, view: &dyn View, table: &Table, table_rows: f64) -> f64 {
         const ROWS_PER_KEY: f64 = 20.0;
         const LIST_LENGTH: f64 = 4.0;
-        let Sought::Branches(branches) = &self.sought else { return 2.0 * ROWS_PER_KEY };
+        let branches = match &self.sought {
+            Sought::Branches(branches) => branches,
+            Sought::Tokens(questions) => {
+                let rows = |question: &Question| match &question.test {
+                    Test::Within(bounds) => table_rows * bounds.iter().map(Bound::typical_share).product::<f64>(),
+                    Test::Among(_) | Test::Operator(..) => 2.0 * ROWS_PER_KEY,
+                };
+                return questions.iter().map(rows).fold(table_rows, f64::min);
+            }
+        };
         if self.used.is_empty() {
             return table_rows;
         }
@@ -229,19 +239,11 @@ impl Branch {
     /// Matches conditions to the next parts in order: values for as long as they last, and then bounds.
     fn extended(mut self, matcher: &mut Matcher<'_>, conditions: &[&Expr], used: &mut Used) -> Branch {
         for part in &matcher.index.parts[self.leading.len()..] {
-            let lists = conditions.iter().enumerate().filter_map(|(at, it)| Some((at, matcher.needles(part, it)?)));
-            if let Some((position, needles)) = lists.min_by_key(|(_, needles)| !Needle::is_one(needles)) {
-                used.add(position);
-                self.leading.push(needles);
-                continue;
+            match test_of(part, matcher, conditions, used) {
+                Some(Test::Among(needles)) => self.leading.push(needles),
+                Some(Test::Within(bounds)) => return Branch { bounds, ..self },
+                _ => break,
             }
-            for (position, condition) in conditions.iter().enumerate() {
-                if let Some(bound) = matcher.bound(part, condition) {
-                    used.add(position);
-                    self.bounds.push(bound);
-                }
-            }
-            break;
         }
         self
     }
@@ -266,6 +268,33 @@ impl Branch {
         let branches = options.iter().enumerate().map(narrowed).collect::<Option<_>>()?;
         Some(Split { branches, is_loose })
     }
+}
+
+/// What the conditions say of a part that is taken whole: its values if they can, and else its bounds.
+fn test_of(part: &Part, matcher: &mut Matcher<'_>, conditions: &[&Expr], used: &mut Used) -> Option<Test> {
+    let lists = conditions.iter().enumerate().filter_map(|(at, it)| Some((at, matcher.needles(part, it)?)));
+    if let Some((position, needles)) = lists.min_by_key(|(_, needles)| !Needle::is_one(needles)) {
+        used.add(position);
+        return Some(Test::Among(needles));
+    }
+    let bounds = conditions.iter().enumerate().filter_map(|(at, it)| matcher.bound(part, it).inspect(|_| used.add(at)));
+    Some(Vec::from_iter(bounds)).filter(|bounds| !bounds.is_empty()).map(Test::Within)
+}
+
+/// All that the conditions ask of an inverted index, whose parts are independent.
+fn questions(matcher: &mut Matcher<'_>, conditions: &[&Expr], used: &mut Used) -> Vec<Question> {
+    let mut questions = Vec::new();
+    for (number, part) in matcher.index.parts.iter().enumerate() {
+        let question = |test| Question { part: number, test };
+        let Form::Tokens(tokens) = part.form else {
+            questions.extend(test_of(part, matcher, conditions, used).map(question));
+            continue;
+        };
+        for (position, condition) in conditions.iter().enumerate() {
+            questions.extend(matcher.operator(part, tokens, condition).inspect(|_| used.add(position)).map(question));
+        }
+    }
+    questions
 }
 
 /// `(a, b) < (x, y)` is bound as `a <= x AND (a < x OR b < y)`. Given the option `a < x`, this finds

@@ -1,29 +1,24 @@
 //! From a planned search and one execution's values to the probes that the store is asked.
 
-use freshet_types::index::{EntryRange, Order, Probe};
+use freshet_types::index::{EntryRange, Order, Probe, Wanted};
 use freshet_types::row::Field;
 use freshet_types::{KeyRange, SqlResult, Type, Value, key};
-use freshet_value::array::Array;
 use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::Comparison;
 use freshet_value::locale::Locale;
 
-use super::terms::{Bound, Containment, Side};
-use super::{Branch, Ordered, Search, Sought};
-use crate::indexes::{Appended, Kind, Part, Tokenizer};
+use super::patterns::like_pieces;
+use super::terms::{Bound, Question, Side, Test};
+use super::{Branch, Ordered, Search, Sought, wanted};
+use crate::indexes::{Appended, Part, Tokenizer};
 use crate::scalar::Scope;
 
 /// Lists on several parts multiply. Past this, the later part is left to the filter.
 const RANGES_MAX: usize = 4096;
-/// Of the tokens that a row must have, so many are weighed, and the others left to the filter.
-const TOKENS_MAX: usize = 8;
 const DAY_MICROS: i64 = 86_400_000_000;
 
 /// What a search may ask of an index's entries before it has its probe.
 pub trait Contents {
-    /// About how many entries the ranges have.
-    fn entries_within(&self, search: &Search, ranges: &[EntryRange]) -> f64;
-
     /// The distinct starts, up to and including the part with this number, of the entries in `ranges`.
     /// `None` if they are many.
     fn starts(&self, search: &Search, ranges: Vec<EntryRange>, part: usize) -> SqlResult<Option<Vec<Vec<u8>>>>;
@@ -45,7 +40,11 @@ impl Search {
         }
         let branches = match &self.sought {
             Sought::Branches(branches) => branches,
-            Sought::Tokens(containment) => return self.probe_of_tokens(containment, scope, contents),
+            Sought::Tokens(questions) => {
+                let mut all = questions.iter().map(|it| self.wanted(it, scope)).collect::<SqlResult<Vec<_>>>()?;
+                all.retain(|wanted| wanted.as_ref().is_some_and(|it| it.range_count() <= RANGES_MAX));
+                return Ok(Wanted::all(all).map(Probe::of_tokens));
+            }
         };
         let mut ranges = Vec::new();
         for branch in branches {
@@ -89,22 +88,24 @@ impl Search {
     ) -> SqlResult<()> {
         let Prefixes { all: prefixes, parts } = prefixes;
         let bounds = if parts == branch.leading.len() { &branch.bounds[..] } else { &[] };
-        'prefixes: for prefix in prefixes {
+        for prefix in prefixes {
             if bounds.is_empty() {
                 ranges.push(EntryRange::equal_to(prefix));
-                continue;
-            }
-            let part = &self.index.parts[parts];
-            let mut entries = part.all_values(&prefix);
-            for bound in bounds {
-                let Some(limits) = self.limits(bound, part, &prefix, scope)? else { continue 'prefixes };
-                intersect(&mut entries, limits);
-            }
-            if !entries.is_empty() {
+            } else if let Some(entries) = self.within(bounds, &self.index.parts[parts], &prefix, scope)? {
                 ranges.push(EntryRange { entries, equal_bytes: prefix.len() });
             }
         }
         Ok(())
+    }
+
+    /// The entries that all the bounds admit, among those that begin with `prefix`. `None` if they admit none.
+    fn within(&self, bounds: &[Bound], part: &Part, prefix: &[u8], scope: &Scope<'_>) -> SqlResult<Option<KeyRange>> {
+        let mut entries = part.all_values(prefix);
+        for bound in bounds {
+            let Some(limits) = self.limits(bound, part, prefix, scope)? else { return Ok(None) };
+            intersect(&mut entries, limits);
+        }
+        Ok(Some(entries).filter(|entries| !entries.is_empty()))
     }
 
     /// Every combination of the values of the branch's first `parts` parts, or of fewer if those are
@@ -154,7 +155,7 @@ impl Search {
             (_, Value::Null) => return Ok(None),
             (Bound::Compare { comparison, side, .. }, value) => (*comparison, *side, value),
             (Bound::Like { escape, .. }, Value::Text(pattern)) => {
-                return Ok(Some(part.starting_with(prefix, &fixed_start(&pattern, *escape))));
+                return Ok(Some(part.starting_with(prefix, &like_pieces(&pattern, *escape)[0])));
             }
             (Bound::StartsWith(_), Value::Text(start)) => return Ok(Some(part.starting_with(prefix, &start))),
             _ => return Ok(Some(KeyRange::default())),
@@ -189,46 +190,31 @@ impl Search {
         Ok(rounded.map(|rounded| Appended { is_whole: false, ..part.append_key((&rounded).into(), out) }))
     }
 
-    fn probe_of_tokens(
-        &self,
-        asked: &Containment,
-        scope: &Scope<'_>,
-        contents: &dyn Contents,
-    ) -> SqlResult<Option<Probe>> {
-        let (value, mut tokens) = (asked.value.value(scope)?, Vec::new());
-        let take = &mut |token: &[u8]| tokens.extend((tokens.len() <= RANGES_MAX).then(|| token.to_vec()));
-        let mut tokenizer = Tokenizer { part: asked.part as u8, locale: self.index.locale(), take };
-        match &value {
-            Value::Null => return Ok(Some(Probe::default())),
-            _ if !asked.is_names => {
-                let has_names = self.index.kind == Kind::Inverted { has_names: true };
-                tokenizer.value((&value).into(), self.index.parts[asked.part].ty, has_names)?;
+    /// What an inverted index is asked. `None` if any row may meet the question.
+    fn wanted(&self, Question { part: number, test }: &Question, scope: &Scope<'_>) -> SqlResult<Option<Wanted>> {
+        let (part, tokenizer) = (&self.index.parts[*number], Tokenizer::of(self.index.locale(), *number));
+        let mut ranges = Vec::new();
+        match test {
+            Test::Operator(operator, arguments) => {
+                return wanted::by_operator(*operator, arguments, part, tokenizer, scope);
             }
-            Value::Text(name) => tokenizer.name(name.as_bytes()),
-            names => {
-                for name in Array::decode(names)?.elements {
-                    if let Field::Text(name) = name {
-                        tokenizer.name(name);
-                    }
+            Test::Within(bounds) => {
+                let entries = self.within(bounds, part, &[tokenizer.part], scope)?;
+                ranges.extend(entries.map(|entries| EntryRange { entries, equal_bytes: 0 }));
+            }
+            Test::Among(needles) => {
+                for needle in needles {
+                    needle.each_value(scope, &mut |value| {
+                        let mut token = vec![tokenizer.part];
+                        if ranges.len() <= RANGES_MAX && self.append(part, needle.side, value, &mut token)?.is_some() {
+                            ranges.push(EntryRange::equal_to(token));
+                        }
+                        Ok(())
+                    })?;
                 }
             }
         }
-        if !asked.needs_all {
-            let has_all = tokens.len() <= RANGES_MAX;
-            let ranges = disjoint(tokens.into_iter().map(EntryRange::equal_to).collect());
-            return Ok(has_all.then(|| Probe { ranges, ..Probe::default() }));
-        }
-        tokens.truncate(TOKENS_MAX);
-        if tokens.len() > 1 {
-            let rows = |token: &Vec<u8>| contents.entries_within(self, &[EntryRange::equal_to(token.clone())]) as u64;
-            tokens.sort_by_cached_key(|token| std::cmp::Reverse(rows(token)));
-        }
-        // Rows with no entry contain an empty value too.
-        Ok(tokens.pop().map(|rarest| Probe {
-            ranges: vec![EntryRange::equal_to(rarest)],
-            also: tokens,
-            ..Probe::default()
-        }))
+        Ok(Wanted::any(ranges.into_iter().map(|range| Some(Wanted::Within(range)))))
     }
 }
 
@@ -255,17 +241,4 @@ fn disjoint(mut ranges: Vec<EntryRange>) -> Vec<EntryRange> {
         joins
     });
     ranges
-}
-
-/// What every text that is LIKE the pattern begins with.
-fn fixed_start(pattern: &str, escape: Option<char>) -> String {
-    let (mut start, mut characters) = (String::new(), pattern.chars());
-    while let Some(character) = characters.next() {
-        match character {
-            _ if Some(character) == escape => start.extend(characters.next()),
-            '%' | '_' => break,
-            _ => start.push(character),
-        }
-    }
-    start
 }

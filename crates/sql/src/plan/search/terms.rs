@@ -5,7 +5,7 @@ use freshet_types::{SqlResult, Type};
 use freshet_value::array::Array;
 use freshet_value::compare::Comparison;
 
-use crate::scalar::{Expr, Scope};
+use crate::scalar::{Expr, Scope, Threshold};
 
 /// What a query compares of a part, and so what the other operand is.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,15 +45,64 @@ pub enum Bound {
     StartsWith(Expr),
 }
 
-/// A condition that an inverted index serves.
+/// What a query asks of one part of an inverted index.
 #[derive(Clone)]
-pub struct Containment {
+pub struct Question {
     pub part: usize,
-    pub value: Expr,
-    /// Whether `value` is a name or an array of names, as for `?`, and not of the part's type.
-    pub is_names: bool,
-    /// Whether a row needs all of the value's tokens, and not just one.
-    pub needs_all: bool,
+    pub test: Test,
+}
+
+#[derive(Clone)]
+pub enum Test {
+    /// For a part that is taken whole, as in a B-tree.
+    Among(Vec<Needle>),
+    Within(Vec<Bound>),
+    /// The part is the operator's left operand, and these are its other arguments.
+    Operator(Operator, Vec<Expr>),
+}
+
+/// An operator that tokens serve.
+#[derive(Clone, Copy)]
+pub enum Operator {
+    Contains,
+    IsContained,
+    Overlaps,
+    /// `<<`, `>>` and `-|-` of ranges.
+    IsBefore,
+    IsAfter,
+    Adjoins,
+    /// `?&`, or else `?` and `?|`.
+    HasNames {
+        needs_all: bool,
+    },
+    /// `@@`.
+    Matches,
+    Equals,
+    StartsWith,
+    /// LIKE or ILIKE.
+    Like,
+    /// With the number of the collation.
+    Regex {
+        flags: &'static str,
+        collation: Option<usize>,
+    },
+    /// One of the last two with ANY or ALL.
+    EachPattern {
+        collation: Option<usize>,
+    },
+    /// The part has at least this share of the argument's trigrams.
+    Resembles(Threshold),
+}
+
+impl Question {
+    /// The expressions that an execution evaluates.
+    pub fn values(&self) -> Vec<&Expr> {
+        match &self.test {
+            Test::Among(needles) => needles.iter().filter_map(Needle::value).collect(),
+            Test::Within(bounds) => bounds.iter().filter_map(Bound::value).collect(),
+            Test::Operator(_, arguments) => arguments.iter().collect(),
+        }
+    }
 }
 
 impl Needle {

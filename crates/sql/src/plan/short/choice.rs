@@ -1,8 +1,6 @@
 //! Which of a way's paths one execution takes. The store estimates each for the very values that are
 //! sought, so a common key and a rare one may go different ways in one kept plan.
 
-use std::sync::Arc;
-
 use freshet_types::database::View;
 use freshet_types::index::{Entries, EntryRange, Found, Index, IndexRead, Order, Probe};
 use freshet_types::{SqlResult, key};
@@ -20,8 +18,6 @@ use crate::scalar::Scope;
 const FEW_ROWS: f64 = 16.0;
 /// How many rows a LIMIT is taken to want.
 const PAGE_ROWS: f64 = 25.0;
-/// A row that is not indexed yet is scanned, for this share of what fetching one costs.
-const UNINDEXED_COST: f64 = 0.02;
 /// A skip scan goes through so many values at most. Finding each is a probe, so it is tried only
 /// if every other path has many rows.
 const SKIPPED_VALUES_MAX: usize = 32;
@@ -134,19 +130,13 @@ impl<'a> Chooser<'a, '_> {
                 ranges.iter().map(|range| rows_within(self.view, &self.way.table, range)).sum()
             }
             Read::Keys { keys, .. } => keys.count() as f64,
-            Read::Probe(search, probe) => self.entries_within(search, &probe.ranges),
+            Read::Probe(search, probe) => search.rows_of(probe, self.view, &self.way.table),
         };
         reads.iter().map(rows).sum()
     }
 }
 
 impl Contents for Chooser<'_, '_> {
-    fn entries_within(&self, search: &Search, ranges: &[EntryRange]) -> f64 {
-        let index: Arc<dyn Index> = search.index.clone();
-        let estimate = self.view.estimate_index(self.way.table.id, &index, ranges);
-        estimate.map_or(f64::INFINITY, |it| it.candidates as f64 + it.unindexed as f64 * UNINDEXED_COST)
-    }
-
     fn starts(&self, search: &Search, mut ranges: Vec<EntryRange>, part: usize) -> SqlResult<Option<Vec<Vec<u8>>>> {
         let read = IndexRead { index: search.index.clone(), places: None, waste_max: SKIP_WASTE_MAX };
         let Some(mut scan) = self.view.scan_index(self.way.table.id, read) else { return Ok(None) };

@@ -2,6 +2,9 @@
 //!
 //! A run is searched only if its bounds and its filter allow, and not before the merge has come as far
 //! as its bound. So "the latest 20" of a column that grows with time searches one or two.
+//!
+//! The candidates of a probe [of tokens](super::postings) all have the empty entry. So the engine's
+//! come first, in the order of their keys, and then those of one run after another.
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -14,6 +17,7 @@ use freshet_segments::index_runs::{IndexRun, PrefixHash, RunReader};
 use freshet_types::KeyRange;
 use freshet_types::index::{Order, Probe};
 
+use super::postings::{Effort, Postings};
 use super::sources::{Sources, log_bounds, prefix_hash};
 use crate::indexes::{Covering, KeyedEntry, Member};
 
@@ -81,6 +85,10 @@ pub struct Candidates {
     has_present: bool,
     /// How many entries this probe has stepped over.
     pub steps: u64,
+    /// The same for the lists of tokens, whose steps no rewriting would spare.
+    effort: Effort,
+    /// Whether the present candidate's version may fail what the probe wants.
+    is_present_loose: bool,
 }
 
 /// What is left of one holder's candidates in the present range.
@@ -95,8 +103,8 @@ struct Stream {
     ranks: Range<u64>,
     /// The ranks that a count has passed and could not count, which come first.
     uncounted: VecDeque<u64>,
-    /// One more reader for each of the probe's further entries.
-    also: Vec<RunReader>,
+    /// For a probe of tokens, in place of the ranks.
+    postings: Option<Box<Postings>>,
     /// For a run: whether the snapshot may see what each of its writers wrote.
     may_all_show: bool,
     /// For a sheet.
@@ -125,7 +133,8 @@ fn run_of(sources: &Sources, holder: Holder) -> Option<&IndexRun> {
 
 /// No entry of the holder comes before this in the probe's order. `None` is no bound.
 fn bound_of<'a>(sources: &'a Sources, holder: Holder, probe: &Probe) -> Option<&'a [u8]> {
-    run_of(sources, holder).and_then(|run| if probe.order == Order::Descending { run.end() } else { Some(run.start()) })
+    let run = run_of(sources, holder).filter(|_| probe.wanted.is_none() || matches!(holder, Holder::Run(_)))?;
+    if probe.order == Order::Descending { run.end() } else { Some(run.start()) }
 }
 
 impl Candidates {
@@ -153,6 +162,8 @@ impl Candidates {
             present,
             has_present: false,
             steps: 0,
+            effort: Effort::default(),
+            is_present_loose: false,
         }
     }
 
@@ -187,6 +198,7 @@ impl Candidates {
         self.open.clear();
         self.waiting.clear();
         (self.loose, self.ranges_begun, self.has_present, self.steps) = (loose, 0, false, 0);
+        self.effort = Effort::default();
     }
 
     /// The candidate that [`Candidates::advance`] has come to.
@@ -197,6 +209,9 @@ impl Candidates {
     /// Whether the probe wants the present candidate's row just here, provided that its version shows.
     pub fn is_certain(&self, probe: &Probe) -> bool {
         let Holder::Run(index) = self.present.holder else { return false };
+        if probe.wanted.is_some() {
+            return !self.is_present_loose;
+        }
         let is_first = probe.order != Order::Descending && self.present.entry == probe.ranges[0].entries.start;
         is_first || !self.sources.coverage.runs[index].run.has_several
     }
@@ -221,17 +236,19 @@ impl Candidates {
     /// Moves on, and says whether there is another candidate. `None` if the probe has stepped over more
     /// than `steps_max` entries.
     pub fn advance(&mut self, probe: &Probe, steps_max: u64) -> io::Result<Option<bool>> {
+        self.effort.steps_max = steps_max;
         while self.steps <= steps_max {
             if let Some(index) = self.waiting.last().copied().filter(|&index| self.is_due(probe, index)) {
                 self.waiting.pop();
                 let range = self.range(probe);
-                if self.streams[index].search(&self.sources, range, self.hash)? {
+                if self.streams[index].search(&self.sources, probe, range, self.hash)? {
                     self.move_stream(probe, index, true, steps_max)?;
                 }
             } else if let Some(index) = self.open.pop_if(|index| self.streams[*index].has_paused) {
                 self.move_stream(probe, index, false, steps_max)?;
             } else if let Some(index) = self.open.pop() {
-                let head = &self.streams[index].head;
+                let Stream { head, postings, .. } = &self.streams[index];
+                self.is_present_loose = postings.as_ref().is_some_and(|it| it.is_loose);
                 let is_repeat = self.has_present && head.rank() == self.present.rank();
                 self.present.entry.clone_from(&head.entry);
                 self.present.key.clone_from(&head.key);
@@ -263,7 +280,7 @@ impl Candidates {
         let Covering { run, is_live, .. } = &self.sources.coverage.runs[index];
         let stream = self.streams.iter_mut().find(|it| matches!(it.holder, Holder::Run(other) if other == index));
         let Some(Stream { entries: Some(entries), ranks, uncounted, .. }) = stream else { return Ok(0) };
-        if run.has_several || probe.order != Order::Any || !probe.also.is_empty() || !uncounted.is_empty() {
+        if run.has_several || probe.order != Order::Any || probe.wanted.is_some() || !uncounted.is_empty() {
             return Ok(0);
         }
         let mut count = 0;
@@ -315,13 +332,15 @@ impl Candidates {
         let (sources, stream) = (&*self.sources, &mut self.streams[index]);
         stream.has_paused = false;
         let has_candidate = match stream.holder {
+            // Those of its candidates are among the loose ones.
+            Holder::Log(_) if probe.wanted.is_some() => false,
             Holder::Log(log) => stream.move_in_log(sources, log, probe, range, is_first),
             Holder::Nobody => {
                 self.loose.pop_if(|next| range.contains(&next.entry)).map(|it| stream.head = it).is_some()
             }
             Holder::Run(_) | Holder::Sheet(_) => loop {
-                match stream.move_in_run(sources, probe)? {
-                    Moved::Past if self.steps - steps_before == STEPS_AHEAD_MAX && probe.also.is_empty() => {
+                match stream.move_in_run(sources, probe, &mut self.effort)? {
+                    Moved::Past if self.steps - steps_before == STEPS_AHEAD_MAX => {
                         (self.steps, stream.has_paused) = (self.steps + 1, true);
                         break true;
                     }
@@ -344,8 +363,20 @@ impl Candidates {
 
 impl Stream {
     /// Finds the range in the holder's run, if it has one. Returns false if it has nothing there.
-    fn search(&mut self, sources: &Sources, range: &KeyRange, hash: Option<PrefixHash>) -> io::Result<bool> {
+    fn search(
+        &mut self,
+        sources: &Sources,
+        probe: &Probe,
+        range: &KeyRange,
+        hash: Option<PrefixHash>,
+    ) -> io::Result<bool> {
         let Some(run) = run_of(sources, self.holder) else { return Ok(true) };
+        self.postings = None;
+        if let Some(wanted) = &probe.wanted {
+            self.head.entry.clear();
+            self.postings = Postings::open(run, wanted)?.map(Box::new);
+            return Ok(self.postings.is_some());
+        }
         if !hash.map_or(Ok(true), |hash| run.may_hold(hash))? {
             return Ok(false);
         }
@@ -354,30 +385,22 @@ impl Stream {
         Ok(!self.ranks.is_empty())
     }
 
-    fn move_in_run(&mut self, sources: &Sources, probe: &Probe) -> io::Result<Moved> {
-        let is_descending = probe.order == Order::Descending;
-        let Some(rank) = (if is_descending {
-            self.ranks.next_back()
-        } else {
-            self.uncounted.pop_front().or_else(|| self.ranks.next())
-        }) else {
+    fn move_in_run(&mut self, sources: &Sources, probe: &Probe, effort: &mut Effort) -> io::Result<Moved> {
+        let number = match &mut self.postings {
+            Some(postings) => postings.next(effort)?,
+            None => {
+                let rank = match probe.order {
+                    Order::Descending => self.ranks.next_back(),
+                    _ => self.uncounted.pop_front().or_else(|| self.ranks.next()),
+                };
+                let entries = self.entries.as_mut().expect("the run has been searched");
+                rank.map(|rank| entries.read(rank, &mut self.head.entry)).transpose()?
+            }
+        };
+        let Some(number) = number else {
+            self.postings = None;
             return Ok(Moved::ToEnd);
         };
-        let entries = self.entries.as_mut().expect("the run has been searched");
-        let number = entries.read(rank, &mut self.head.entry)?;
-        self.also.resize_with(probe.also.len(), || run_of(sources, self.holder).expect("it has a run").entries());
-        for (wanted, reader) in probe.also.iter().zip(&mut self.also) {
-            let (rank, found) = (reader.rank(wanted, number)?, &mut self.head.key);
-            let next =
-                if rank < reader.count() { Some(reader.read(rank, found)?).filter(|_| found == wanted) } else { None };
-            if next != Some(number) {
-                // No number before the next that has this entry can have them all. So the rarest entry sets the cost.
-                if !is_descending {
-                    self.ranks.start = entries.rank(&self.head.entry, next.unwrap_or(u32::MAX))?;
-                }
-                return Ok(Moved::Past);
-            }
-        }
         Ok(if self.identify(sources, number)? { Moved::ToCandidate } else { Moved::Past })
     }
 

@@ -13,6 +13,7 @@
 
 mod candidates;
 mod checker;
+mod postings;
 mod sources;
 
 use std::collections::BTreeSet;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 
 use crate::combine::is_committed_by;
 use freshet_types::database::View;
-use freshet_types::index::{Entries, Found, IndexRead, IndexScan, Order, Probe};
+use freshet_types::index::{Entries, Found, IndexRead, IndexScan, Order, Probe, Wanted};
 use freshet_types::{Fault, KeyRange, Op, SqlResult, TableId};
 
 use self::candidates::{Candidate, Candidates, Holder, Place, STEPS_FOR_A_VERSION};
@@ -153,6 +154,7 @@ fn complete_sources(snapshot: &Snapshot, table: TableId, read: &IndexRead) -> So
 
 impl IndexScan for Prober {
     fn seek(&mut self, mut probe: Probe) {
+        assert!(probe.wanted.is_none() || probe.order == Order::Any, "tokens give no order");
         probe.ranges.retain(|range| !range.entries.is_empty());
         self.state = if probe.ranges.is_empty() { State::Ended } else { State::Sought };
         self.probe = probe;
@@ -205,10 +207,11 @@ struct Loose {
 }
 
 impl Loose {
-    fn push(&mut self, entry: &[u8], key: &[u8], place: Option<Place>, is_untold: bool) {
+    fn push(&mut self, entry: &[u8], key: &[u8], place: Option<Place>, is_untold: bool) -> &mut Candidate {
         self.bytes += size_of::<Candidate>() + entry.len() + key.len();
         let (entry, key) = (entry.to_vec(), key.to_vec());
         self.candidates.push(Candidate { entry, key, is_untold, place, holder: Holder::Nobody });
+        self.candidates.last_mut().expect("it has just been pushed")
     }
 }
 
@@ -245,7 +248,24 @@ impl Open {
             self.candidates.blame(holder, place);
             self.add_loose(read, probe, (&key, place), false, &mut loose)?;
         }
+        // After the logs' unsorted versions, which may be sorted meanwhile.
+        if let Some(wanted) = &probe.wanted {
+            self.add_logged(wanted, &mut loose)?;
+        }
         self.candidates.begin(probe, loose.candidates);
+        Ok(())
+    }
+
+    /// Adds the logs' candidates for a probe of tokens.
+    fn add_logged(&self, wanted: &Wanted, loose: &mut Loose) -> Result<(), Stop> {
+        for (number, (log, position)) in self.sources.logs().enumerate() {
+            for key in postings::keys_in(&log.sorted(position).read().entries, wanted) {
+                loose.push(&[], key, None, false).holder = Holder::Log(number);
+                if loose.bytes > 2 * LOOSE_BYTES_MAX {
+                    return Err(Stop::GaveUp);
+                }
+            }
+        }
         Ok(())
     }
 
@@ -323,9 +343,9 @@ impl Open {
         match entries_of(&*read.index, &self.checker.row, &mut self.entries)
             .map(|()| first_wanted(probe, &self.entries))
         {
-            Ok(Some(entry)) => loose.push(entry, key, place, false),
+            Ok(Some(entry)) => _ = loose.push(entry, key, place, false),
             Ok(None) => {}
-            Err(_) if probe.order == Order::Any => loose.push(&probe.ranges[0].entries.start, key, place, true),
+            Err(_) if probe.order == Order::Any => _ = loose.push(&probe.ranges[0].entries.start, key, place, true),
             Err(_) => return Err(Stop::GaveUp),
         }
         Ok(())
@@ -356,6 +376,8 @@ impl Open {
                 Verdict::Shown { times } => match entries_of(&*read.index, &self.checker.row, &mut self.entries) {
                     Err(_) if candidate.is_untold => self.repeats = times,
                     Ok(()) if first_wanted(probe, &self.entries) == Some(&candidate.entry) => self.repeats = times,
+                    // A run's candidate for tokens is never stale in this way, but only loose.
+                    Ok(()) if probe.wanted.is_some() && candidate.place.is_some() => {}
                     Ok(()) if self.entries.iter().any(|entry| entry.bytes == candidate.entry) => {}
                     _ => self.candidates.blame(candidate.holder, candidate.place),
                 },
@@ -382,11 +404,13 @@ impl Open {
 /// The entry at which a probe gives a row that has these, if it gives it.
 #[inline]
 fn first_wanted<'a>(probe: &Probe, entries: &'a Entries) -> Option<&'a [u8]> {
+    if let Some(wanted) = &probe.wanted {
+        return wanted.is_met_by(entries).then_some(&[]);
+    }
     let is_within = |entry: &&[u8]| {
         let begun = probe.ranges.partition_point(|range| range.entries.start[..] <= **entry);
         probe.ranges[..begun].last().is_some_and(|range| range.entries.contains(entry))
     };
     let within = entries.iter().map(|entry| entry.bytes).filter(is_within);
-    let first = if probe.order == Order::Descending { within.max() } else { within.min() };
-    first.filter(|_| probe.also.iter().all(|wanted| entries.iter().any(|entry| entry.bytes == wanted)))
+    if probe.order == Order::Descending { within.max() } else { within.min() }
 }

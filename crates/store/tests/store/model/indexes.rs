@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_store::Snapshot;
 use freshet_types::database::View;
-use freshet_types::index::{CannotTell, Entries, EntryRange, Found, Index, IndexRead, IndexScan, Order, Probe};
+use freshet_types::index::{CannotTell, Entries, EntryRange, Found, Index, IndexRead, IndexScan, Order, Probe, Wanted};
 use freshet_types::row::Field;
 use freshet_types::{KeyRange, TableId, crc32c};
 use rand::prelude::*;
@@ -94,6 +94,26 @@ impl IndexChecks {
     }
 }
 
+/// A condition on some of `ranges` and `entries`, of at most this depth.
+fn draw_wanted(random: &mut StdRng, ranges: &[EntryRange], entries: &[Vec<u8>], depth: u32) -> Wanted {
+    match (random.random_range(0..2 + 2 * depth), entries.choose(random)) {
+        (0, _) | (1, None) => Wanted::Within(ranges.choose(random).unwrap().clone()),
+        (1, Some(entry)) => Wanted::entry(entry.clone()),
+        _ => {
+            let parts = random.random_range(1..5);
+            let needed = random.random_range(1..=parts);
+            Wanted::AtLeast(needed, (0..parts).map(|_| draw_wanted(random, ranges, entries, depth - 1)).collect())
+        }
+    }
+}
+
+fn meets(entries: &[Vec<u8>], wanted: &Wanted) -> bool {
+    match wanted {
+        Wanted::Within(range) => entries.iter().any(|entry| range.entries.contains(entry)),
+        Wanted::AtLeast(needed, parts) => parts.iter().filter(|part| meets(entries, part)).count() >= *needed,
+    }
+}
+
 /// A probe that is under way.
 pub struct Probing {
     index: Arc<dyn Index>,
@@ -126,9 +146,10 @@ impl Probing {
             _ => vec![EntryRange::default()],
         };
         let order = *[Order::Any, Order::Ascending, Order::Descending].choose(random).unwrap();
-        let count = *[0, 0, 0, 1, 2].choose(random).unwrap();
-        let also = entries.choose_multiple(random, count).cloned().collect();
-        let probe = Probe { ranges, order, also, needs_no_keys: false };
+        let probe = match random.random_ratio(1, 3) {
+            true => Probe::of_tokens(draw_wanted(random, &ranges, &entries, 2)),
+            false => Probe { ranges, order, ..Probe::default() },
+        };
         scan.seek(probe.clone());
         Probing { index: index.clone(), probe, all_rows, found: Vec::new() }
     }
@@ -138,8 +159,10 @@ impl Probing {
         let mut entries = Entries::default();
         self.index.entries(row, &mut entries)?;
         let mut entries = Vec::from_iter(entries.iter().map(|entry| entry.bytes.to_vec()));
-        let has_all = self.probe.also.iter().all(|wanted| entries.contains(wanted));
-        entries.retain(|entry| has_all && self.probe.ranges.iter().any(|range| range.entries.contains(entry)));
+        if self.probe.wanted.as_ref().is_some_and(|wanted| !meets(&entries, wanted)) {
+            return Ok(None);
+        }
+        entries.retain(|entry| self.probe.ranges.iter().any(|range| range.entries.contains(entry)));
         Ok(if self.probe.order == Order::Descending { entries.into_iter().max() } else { entries.into_iter().min() })
     }
 

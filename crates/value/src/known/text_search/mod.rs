@@ -8,5 +8,5 @@ mod words;
 
 pub use self::query::Query;
 pub use self::rank::{DEFAULT_WEIGHTS, rank};
-pub use self::vector::Vector;
+pub use self::vector::{Vector, each_lexeme};
 pub use self::words::Configuration;

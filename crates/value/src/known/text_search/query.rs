@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use freshet_types::index::Wanted;
 use freshet_types::{SqlError, SqlResult, Value};
 
 use super::vector::{Vector, quoted};
@@ -65,6 +66,19 @@ impl Query {
         self.0.as_ref().map_or(Ok(false), |node| node.holds(vector))
     }
 
+    /// The part of a stored vector that has the query's words.
+    pub fn relevant_part(&self, stored: &str) -> SqlResult<Vector> {
+        let mut words = Vec::new();
+        self.0.iter().for_each(|root| root.words(&mut words));
+        Vector::part_of(stored, |lexeme| words.iter().any(|word| word.stands_for(lexeme)))
+    }
+
+    /// What every matching vector has. `of_word` is given a lexeme, and whether it is a prefix.
+    /// `None` if a vector may match with none of the query's words.
+    pub fn wanted(&self, of_word: &dyn Fn(&str, bool) -> Wanted) -> Option<Wanted> {
+        self.0.as_ref().map_or(Some(Wanted::NOTHING), |root| root.wanted(of_word))
+    }
+
     /// The operator `&&`, or else `||`.
     pub fn joined(self, is_and: bool, other: Query) -> Query {
         let connective = if is_and { Connective::And } else { Connective::Or };
@@ -73,6 +87,10 @@ impl Query {
 }
 
 impl Word {
+    pub(super) fn stands_for(&self, lexeme: &str) -> bool {
+        if self.is_prefix { lexeme.starts_with(&self.lexeme) } else { lexeme == self.lexeme }
+    }
+
     fn takes(&self, weight: u8) -> bool {
         self.weights == 0 || self.weights & 1 << weight != 0
     }
@@ -101,6 +119,15 @@ impl Node {
                 if priority < least { format!("( {text} )") } else { text }
             }
             Node::Stop => String::new(),
+        }
+    }
+
+    fn wanted(&self, of_word: &dyn Fn(&str, bool) -> Wanted) -> Option<Wanted> {
+        match self {
+            Node::Word(word) => Some(of_word(&word.lexeme, word.is_prefix)),
+            Node::Both(Connective::Or, sides) => Wanted::any([sides[0].wanted(of_word), sides[1].wanted(of_word)]),
+            Node::Both(_, sides) => Wanted::all([sides[0].wanted(of_word), sides[1].wanted(of_word)]),
+            Node::Not(_) | Node::Stop => None,
         }
     }
 

@@ -1,8 +1,11 @@
 //! `tsvector`: a document's lexemes, each with its positions, as in `'cat':3 'fat':2A,5`.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
+
+use crate::error::mistyped;
 
 /// A later position counts as this one.
 pub(super) const POSITION_MAX: u32 = 16_383;
@@ -49,7 +52,36 @@ pub(super) fn take_lexeme(rest: &mut &str, ends: &str) -> Option<String> {
     (1..=LEXEME_BYTES_MAX).contains(&lexeme.len()).then_some(lexeme)
 }
 
+/// Goes through a stored vector's lexemes, each with the text of its positions.
+pub fn each_lexeme<'a>(mut rest: &'a str, mut visit: impl FnMut(Cow<'a, str>, &'a str) -> Option<()>) -> SqlResult<()> {
+    while !rest.is_empty() {
+        let bytes = rest.as_bytes();
+        let end = 1 + bytes[1..].iter().position(|byte| matches!(byte, b'\'' | b'\\')).ok_or_else(mistyped)?;
+        let lexeme = if bytes[end] == b'\'' && bytes.get(end + 1) != Some(&b'\'') {
+            let plain = rest.get(1..end).map(Cow::Borrowed);
+            rest = &rest[end + 1..];
+            plain
+        } else {
+            take_lexeme(&mut rest, ":").map(Cow::Owned)
+        };
+        let (positions, after) = rest.split_at(rest.bytes().position(|byte| byte == b' ').unwrap_or(rest.len()));
+        rest = after.get(1..).unwrap_or_default();
+        lexeme.and_then(|lexeme| visit(lexeme, positions.get(1..).unwrap_or_default())).ok_or_else(mistyped)?;
+    }
+    Ok(())
+}
+
 impl Vector {
+    /// Reads only the lexemes of a stored value that `is_wanted` accepts.
+    pub(super) fn part_of(stored: &str, is_wanted: impl Fn(&str) -> bool) -> SqlResult<Vector> {
+        let mut vector = Vector::default();
+        each_lexeme(stored, |lexeme, list| match is_wanted(&lexeme) {
+            true => add_list(vector.0.entry(lexeme.into()).or_default(), list.split_terminator(',')),
+            false => Some(()),
+        })?;
+        Ok(vector)
+    }
+
     /// Reads a literal, or a stored value.
     pub fn parse(text: &str) -> SqlResult<Vector> {
         let (mut vector, mut rest) = (Vector::default(), text.trim_ascii_start());
@@ -66,11 +98,7 @@ impl Vector {
         if let Some(after) = rest.strip_prefix(':') {
             let list;
             (list, *rest) = after.split_once(|it: char| it.is_ascii_whitespace()).unwrap_or((after, ""));
-            for item in list.split(',') {
-                let weight = item.chars().last().and_then(weight_of);
-                let position = item[..item.len() - usize::from(weight.is_some())].parse().ok().filter(|&it| it > 0)?;
-                add(positions, position, weight.unwrap_or(0));
-            }
+            add_list(positions, list.split(','))?;
         }
         *rest = rest.trim_ascii_start();
         Some(())
@@ -141,6 +169,16 @@ impl Vector {
         let from = self.0.range(word.to_owned()..);
         from.take_while(move |(it, _)| *it == word || is_prefix && it.starts_with(word)).map(|(_, positions)| positions)
     }
+}
+
+/// Adds positions that are written as `7` or `7A`.
+fn add_list<'a>(positions: &mut Positions, items: impl Iterator<Item = &'a str>) -> Option<()> {
+    for item in items {
+        let weight = item.chars().last().and_then(weight_of);
+        let position = item[..item.len() - usize::from(weight.is_some())].parse().ok().filter(|&it| it > 0)?;
+        add(positions, position, weight.unwrap_or(0));
+    }
+    Some(())
 }
 
 fn add(positions: &mut Positions, position: u32, weight: u8) {

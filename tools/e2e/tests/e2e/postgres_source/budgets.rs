@@ -488,6 +488,5 @@ async fn a_replica_fits_as_it_makes_a_gin_index_of_a_long_document() {
     let watch = trio.replica.watch_memory().await.with_a_quarter_more();
     trio.run("CREATE INDEX readings ON series USING gin (document)").await;
     let built = "SELECT count(*) FROM freshet_indexes WHERE index_name = 'readings' AND state <> 'building'";
-    let fits = watch.during(wait_for_answer(&trio.replica, built, "1"));
-    expect_failure("gin-index-takes-thirty-times-a-documents-size", Shows::Saying("the node has held"), fits).await;
+    watch.during(wait_for_answer(&trio.replica, built, "1")).await;
 }

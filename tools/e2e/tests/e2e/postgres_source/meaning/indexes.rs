@@ -21,7 +21,7 @@ const DESK: &str = "
     CREATE INDEX by_kind ON tickets ((id % 5) DESC, cost);
     CREATE INDEX by_tags ON tickets USING gin (tags);
     CREATE INDEX by_facts ON tickets USING gin (facts);
-    CREATE INDEX by_blocks ON tickets USING brin (cost);
+    CREATE INDEX by_place ON tickets USING gist (point(id, owner_id));
 ";
 
 async fn desk() -> Pair {
@@ -31,7 +31,7 @@ async fn desk() -> Pair {
     pair
 }
 
-async fn await_state(replica: &Node, index: &str, wanted: &[&str]) {
+pub(super) async fn await_state(replica: &Node, index: &str, wanted: &[&str]) {
     let client = replica.connect().await;
     let query =
         format!("SELECT DISTINCT state FROM freshet_indexes WHERE index_name = '{index}' OR state = 'building'");
@@ -144,7 +144,7 @@ async fn one_replica_may_skip_indexes_and_add_its_own_and_says_what_it_cannot_ke
     assert!(!pair.plan(query).await.contains("by_city"));
     assert!(!sql(&client, "EXPLAIN SELECT FROM people WHERE lower(mail) = 'a'").await.concat().contains("by_mail"));
 
-    let causes = ["index method brin", "\"town\" does not exist", "no table"];
+    let causes = ["the index by_place", "\"town\" does not exist", "no table"];
     let tells = |problems: &[String]| causes.iter().all(|cause| problems.concat().contains(cause));
     replica.wait_until("tells of its indexes", |status| tells(&status.index_problems)).await;
 

@@ -6,6 +6,7 @@
 
 mod functions;
 mod indexes;
+mod inverted;
 mod known_types;
 mod partitions;
 mod routines;
@@ -44,7 +45,12 @@ impl Pair {
 
     /// A source that has run each of `transactions` before it is followed.
     async fn having(postgres: Postgres, encoding: &str, transactions: impl IntoIterator<Item = String>) -> Pair {
-        let create = format!("CREATE DATABASE shop TEMPLATE template0 ENCODING '{encoding}'");
+        Pair::created_with(postgres, &format!("ENCODING '{encoding}'"), transactions).await
+    }
+
+    /// The same, with any options of CREATE DATABASE.
+    async fn created_with(postgres: Postgres, options: &str, transactions: impl IntoIterator<Item = String>) -> Pair {
+        let create = format!("CREATE DATABASE shop TEMPLATE template0 {options}");
         sql(&postgres.connect().await, &create).await;
         let source_url = format!("postgres://freshet@{}/shop", postgres.address);
         let source = connect(&source_url).await.unwrap();
