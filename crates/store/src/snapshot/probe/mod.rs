@@ -219,7 +219,9 @@ impl Open {
     fn begin(&mut self, read: &IndexRead, probe: &Probe, unindexed: &mut u64) -> Result<(), Stop> {
         let (sources, mut loose) = (self.sources.clone(), Loose::default());
         (self.waste, self.repeats) = (*unindexed, 0);
-        self.is_index_only = probe.needs_no_keys && read.places.as_ref().is_some_and(|it| read.index.can_restore(it));
+        self.is_index_only = probe.needs_no_keys
+            && probe.wanted.is_none()
+            && read.places.as_ref().is_some_and(|it| read.index.can_restore(it));
         self.add_waste(read, sources.lacking_versions())?;
         if sources.recent.is_none() {
             self.scan_engine(read, probe, &mut loose)?;
