@@ -11,8 +11,9 @@ use freshet_types::access_paths::{Bound, Partitioning, SourceIndex};
 use freshet_types::change::ROW_BYTES_MAX;
 use serde::{Deserialize, Serialize};
 
-use super::pgoutput::Oid;
+use super::pgoutput::{Oid, SourceXid};
 use super::schema::TableSchema;
+use super::system_catalog::rows::PgIndex;
 
 /// What one table's access paths may add to its definition.
 const BYTES_MAX: usize = 4 << 20;
@@ -27,6 +28,33 @@ pub struct AccessPaths {
     partitioning: Option<Partitioning>,
     /// By partition.
     bounds: BTreeMap<Oid, Bound>,
+    /// Replicas are not told of it.
+    #[serde(default)]
+    pub(crate) clustering: Clustering,
+}
+
+/// What `pg_index` shows of whether a table has been clustered.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Clustering {
+    has_marked_index: bool,
+    /// Each index, and the transaction that last wrote its row.
+    writers: Vec<(Oid, SourceXid)>,
+}
+
+impl Clustering {
+    /// `indexes` are all those of one table.
+    pub fn of(indexes: &[PgIndex]) -> Clustering {
+        Clustering {
+            has_marked_index: indexes.iter().any(|index| index.indisclustered),
+            writers: indexes.iter().map(|index| (index.indexrelid, index.xmin)).collect(),
+        }
+    }
+
+    /// Whether `CLUSTER` may have run between this state and a later one.
+    pub fn may_have_run_until(&self, later: &Clustering) -> bool {
+        let is_rewritten = |old: &(Oid, SourceXid)| later.writers.iter().any(|new| new.0 == old.0 && new.1 != old.1);
+        self.has_marked_index || later.has_marked_index || self.writers.iter().any(is_rewritten)
+    }
 }
 
 impl AccessPaths {
@@ -36,12 +64,17 @@ impl AccessPaths {
         mut indexes: Vec<SourceIndex>,
         partitioning: Option<Partitioning>,
         bounds: BTreeMap<Oid, Bound>,
+        clustering: Clustering,
     ) -> AccessPaths {
         indexes.shrink_to_fit();
-        let paths = AccessPaths { indexes, partitioning, bounds };
+        let paths = AccessPaths { indexes, partitioning, bounds, clustering };
         let taken = schema.definition_bytes() + CHILD_BYTES * schema.children.len();
         let room = ROW_BYTES_MAX.saturating_sub(taken).min(BYTES_MAX);
-        if Format::NEW.encode(&paths).len() <= room { paths } else { AccessPaths::default() }
+        if Format::NEW.encode(&paths).len() <= room {
+            paths
+        } else {
+            AccessPaths { clustering: paths.clustering, ..AccessPaths::default() }
+        }
     }
 
     /// What is true all the way from these to the `later` ones, in the names of the later.
@@ -50,9 +83,9 @@ impl AccessPaths {
         let indexes = later.indexes.iter().filter(is_old).cloned().collect();
         // A bound also says what the default partition lacks, so the bounds stand or fall together.
         if self.partitioning == later.partitioning && self.bounds == later.bounds {
-            AccessPaths { indexes, partitioning: later.partitioning.clone(), bounds: later.bounds.clone() }
+            AccessPaths { indexes, ..later.clone() }
         } else {
-            AccessPaths { indexes, ..AccessPaths::default() }
+            AccessPaths { indexes, clustering: later.clustering.clone(), ..AccessPaths::default() }
         }
     }
 

@@ -226,6 +226,11 @@ impl Replicated {
         if let Some(Filling::InRanges(copy)) = &self.filling { Some(copy) } else { None }
     }
 
+    /// Whether replicas have its rows, and only [a count](RangedCopy::recount) keeps readers from them.
+    pub fn is_being_recounted(&self) -> bool {
+        self.ranged_copy().is_some_and(RangedCopy::is_recount)
+    }
+
     /// Whether a clone would take less memory.
     pub(super) fn has_unpacked_columns(&self) -> bool {
         let earlier = self.transition.as_ref().and_then(|transition| transition.from.as_ref());

@@ -74,6 +74,8 @@ pub struct NewRows {
     pub id: TableId,
     /// Each row has the columns up to this one. Later ones were added after some were sent.
     pub columns_numbered: ColumnNumber,
+    /// The transaction has then moved them by whole pages, as `CLUSTER` does.
+    pub is_moved: bool,
 }
 
 /// The source's own objects that take the place of built-in ones, over a change.

@@ -32,6 +32,7 @@ use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
 use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
 use super::changing_rights::ChangingRights;
+use super::clustering;
 use super::copies::{Counts, Filling, Lack, RangedCopy};
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::{ColumnNumber, MISSING_BYTES_MAX, Obstacle, TableSchema};
@@ -107,6 +108,7 @@ impl Tables {
         if bears_on_queries {
             self.outdate_mirror(log, after_reading);
         }
+        let clustered = clustering::tables_to_count(log.catalog(), &objects);
         match place {
             Place::Between { until, landmark, .. } => {
                 if bears_on_queries {
@@ -116,6 +118,21 @@ impl Tables {
                 self.begin_change(log, objects, until);
             }
             Place::InTransaction { .. } => self.change_at_once(log, objects),
+        }
+        clustered.into_iter().for_each(|oid| self.recount(log, oid));
+    }
+
+    /// Keeps readers from a table that [may have lost rows](clustering) until the source has counted it.
+    pub(super) fn recount(&mut self, log: &mut Sequencer, oid: Oid) {
+        let table = table_mut(log, oid);
+        let has_rows = table.rows == Rows::Current || table.is_being_recounted();
+        if has_rows && !table.schema.key.is_empty() {
+            table.rows = Rows::Stale("CLUSTER may have rewritten it, so its rows must be counted".into());
+            table.filling = Some(Filling::InRanges(RangedCopy::recount().into()));
+            self.counts.end(oid);
+            self.has_news = true;
+        } else if has_rows || table.filling.is_some() {
+            self.recopy(log, oid, "CLUSTER may have rewritten it".into());
         }
     }
 
@@ -178,7 +195,8 @@ impl Tables {
         let (oid, has_file) = (schema.oid, schema.file.is_some());
         self.coming_copies.remove(&oid);
         let table = table_mut(log, oid);
-        let are_ranges_void = table.ranged_copy().is_some() && table.schema.file != schema.file;
+        let has_ranges = table.ranged_copy().is_some_and(|copy| !copy.is_recount());
+        let are_ranges_void = has_ranges && table.schema.file != schema.file;
         let doubt = match rows {
             RowsAfter::Kept => adopt(table, schema, are_ranges_void.then(|| "it was rewritten during a copy".into())),
             RowsAfter::Unknown(reason) => adopt(table, schema, Some(reason)),
@@ -593,8 +611,12 @@ impl Tables {
         self.unwritten.remove(&oid);
         self.unfit_for_ranges.remove(&oid);
         let table = table_mut(log, oid);
+        let is_recount = table.is_being_recounted();
         assert!(table.filling.take().is_some(), "only a copy that is under way is finished");
         table.rows = Rows::Current;
+        if is_recount {
+            return info!("the source has counted table {}", table.schema.name());
+        }
         if std::mem::take(&mut table.tries_among_all) == 0 {
             info!("table {} has been copied", table.schema.name());
         }

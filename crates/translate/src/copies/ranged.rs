@@ -59,9 +59,21 @@ pub struct RangedCopy {
     needs_sweep: bool,
     #[serde(default)]
     needs_count: bool,
+    #[serde(default)]
+    is_recount: bool,
 }
 
 impl RangedCopy {
+    /// The last step of a copy alone, for a table that has kept its id and its rows.
+    pub fn recount() -> RangedCopy {
+        RangedCopy { measure: Some(Measure::default()), needs_count: true, is_recount: true, ..RangedCopy::default() }
+    }
+
+    /// Whether it has begun as a [`RangedCopy::recount`].
+    pub fn is_recount(&self) -> bool {
+        self.is_recount
+    }
+
     /// The next piece to read beside those that are `under_way`, if there is one now.
     pub fn next(&self, under_way: &[&Extent], range_pages: u64) -> Option<Extent> {
         let Some(Measure { oldest_xid, .. }) = self.measure else {

@@ -9,7 +9,7 @@ use freshet_value::format::type_of_oid;
 use super::Judging;
 use super::bounds::{KeyType, read_bound};
 use super::texts::{Expressions, TextKey, TextKind};
-use crate::access_paths::AccessPaths;
+use crate::access_paths::{AccessPaths, Clustering};
 use crate::pgoutput::Oid;
 use crate::schema::{Attribute, ColumnNumber, TableSchema, is_mark};
 use crate::system_catalog::rows::{PgAm, PgAttribute, PgClass, PgCollation, PgIndex, PgOpclass, PgPartitionedTable};
@@ -46,10 +46,10 @@ impl Judging<'_> {
             return AccessPaths::default();
         }
         // The clone's columns are unpacked, and go with it.
-        let schema = &schema.clone();
+        let (schema, clustering) = (&schema.clone(), Clustering::of(&indexes));
         let indexes = indexes.iter().filter(|it| it.indisvalid).filter_map(|it| self.index(schema, it)).collect();
         let (partitioning, bounds) = key.and_then(|key| self.partitioning(schema, &key)).unzip();
-        AccessPaths::new(schema, indexes, partitioning, bounds.unwrap_or_default())
+        AccessPaths::new(schema, indexes, partitioning, bounds.unwrap_or_default(), clustering)
     }
 
     /// `None` for the database's own collation, and for none.

@@ -127,7 +127,11 @@ fn claim(
             writing.schema = Some(last.clone());
         }
     }
-    Ok(if let Target::New(id) = target { RowsAfter::Follow(NewRows { id, columns_numbered }) } else { RowsAfter::Kept })
+    Ok(if let Target::New(id) = target {
+        RowsAfter::Follow(NewRows { id, columns_numbered, is_moved: descent.is_moved })
+    } else {
+        RowsAfter::Kept
+    })
 }
 
 /// Whether an update or a delete under one schema logs what the other knows a row by.

@@ -89,8 +89,7 @@ async fn rows_that_cluster_drops_through_a_broken_index_go() {
     let trio = trio_with_a_broken_index().await;
     trio.run("SET enable_sort = off; CLUSTER orders USING orders_pkey").await;
     assert_eq!(trio.run("TABLE orders").await.len(), 0);
-    let shows = Shows::SometimesSaying("the number of rows");
-    expect_failure("rows-that-cluster-drops-stay-on-replicas", shows, assert_is_never_folded(&trio, "orders")).await;
+    assert_is_never_folded(&trio, "orders").await;
 }
 
 #[tokio::test]

@@ -1,8 +1,10 @@
 //! Changes of the source of which its stream says nothing.
 
 use super::promises::{PGOUTPUT, follow, wait_for_answer, wait_for_log};
-use super::{ORDERS, Trio};
-use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, reads_wal, rows_or_refusal, sql};
+use super::repeated_keys::ALARM;
+use super::right_or_refused::try_sql;
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, reads_wal, rows_or_refusal, sql, wait_for};
 
 const SURGERY: &str = "CREATE EXTENSION pg_surgery; SELECT heap_force_kill('orders', ARRAY['(0,1)'::tid])";
 
@@ -133,21 +135,63 @@ async fn a_column_that_is_dropped_after_a_rewrite_has_toasted_its_default_leaves
     }
 }
 
-/// PostgreSQL 15 keeps none of these rows. A server that keeps them must be followed too.
+/// PostgreSQL 15 keeps none of the new rows. A server that keeps them must be followed too.
 #[tokio::test]
 async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
-    let trio = Trio::start(ORDERS).await;
-    trio.assert_returns("orders").await;
-    trio.run(
-        "BEGIN; INSERT INTO orders SELECT generate_series(1, 10);
-         SAVEPOINT edit; UPDATE orders SET note = 'undone'; ROLLBACK TO edit; CLUSTER orders USING orders_pkey; COMMIT",
-    )
-    .await;
-    let is_kept = trio.run("SELECT count(*) FROM orders").await == ["10"];
-    if is_kept {
-        return trio.assert_returns("orders").await;
+    let others = "CREATE TABLE unmarked (LIKE orders INCLUDING ALL); CREATE INDEX by_note ON unmarked (note);
+        CREATE TABLE reloaded (LIKE orders INCLUDING ALL);
+        CREATE TABLE keyless (LIKE orders); ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX by_id ON keyless (id);";
+    let trio = Trio::start(&format!("{ORDERS} {others} INSERT INTO orders VALUES (0)")).await;
+    if reads_wal() {
+        wait_for_log(&trio.decoder, "from the WAL from now on").await;
     }
-    // A decoder that polls the catalog may copy the table, which mends it.
-    let shows = Shows::SometimesSaying("the number of rows");
-    expect_failure("rows-that-cluster-loses-stay-on-replicas", shows, trio.assert_returns("orders")).await;
+    for (table, before, index, after) in [
+        ("orders", "", "orders_pkey", ""),
+        ("unmarked", "", "by_note", "ALTER TABLE unmarked SET WITHOUT CLUSTER"),
+        ("reloaded", "TRUNCATE reloaded", "reloaded_pkey", "INSERT INTO reloaded VALUES (11)"),
+        ("keyless", "", "by_id", ""),
+    ] {
+        trio.assert_returns(table).await;
+        trio.run(&format!(
+            "BEGIN; {before}; INSERT INTO {table} SELECT generate_series(1, 10);
+             SAVEPOINT edit; UPDATE {table} SET note = 'undone'; ROLLBACK TO edit;
+             CLUSTER {table} USING {index}; {after}; COMMIT"
+        ))
+        .await;
+        let (replica, count) = (trio.catch_up(&trio.replica).await, format!("SELECT count(*) FROM {table}"));
+        let first_answer = wait_for("an answer", async || try_sql(&replica, &count).await.ok()).await;
+        assert_eq!(first_answer, trio.run(&count).await, "the number of rows in {table}");
+        trio.assert_same(table).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_that_loses_nothing_costs_a_count_and_no_copy() {
+    const COUNTED: &str = "the source has counted table orders";
+    let mut trio = Trio::start(&format!("{ORDERS} {}", many_orders(1))).await;
+    trio.assert_returns("orders").await;
+    if reads_wal() {
+        wait_for_log(&trio.decoder, "from the WAL from now on").await;
+    }
+    trio.run("VACUUM FULL orders").await;
+    trio.assert_returns("orders").await;
+    assert!(!trio.decoder.log().contains(COUNTED));
+
+    // Some of these commit before the count's snapshot, and some after it.
+    let writer = trio.postgres.connect().await;
+    sql(&writer, "CLUSTER orders USING orders_pkey").await;
+    for id in 1..=100 {
+        sql(&writer, &format!("INSERT INTO orders VALUES (-{id}), ({id} + 50000); DELETE FROM orders WHERE id = {id}"))
+            .await;
+    }
+    trio.assert_returns("orders").await;
+    assert_eq!((trio.decoder.log().matches(COUNTED).count(), trio.copies_of("orders")), (1, 0));
+
+    // A count that has yet to end outlasts the decoder.
+    sql(&writer, "CLUSTER orders; COMMIT; BEGIN; LOCK orders").await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.restart().await;
+    sql(&writer, "COMMIT; DELETE FROM orders WHERE id < 0").await;
+    trio.assert_returns("orders").await;
+    assert!(!trio.replica.log().contains(ALARM), "{}", trio.replica.log());
 }

@@ -23,7 +23,7 @@ struct Stage {
     logical_decoder: Node,
     logical_replica: Node,
     /// Each is in a transaction, with this many savepoints, and may have rolled back to one.
-    sessions: Vec<(Client, usize, bool)>,
+    sessions: Vec<(Client, usize)>,
     prepared: Vec<String>,
     comparisons: u64,
     crashes: u64,
@@ -83,24 +83,24 @@ impl Stage {
     async fn connect(&mut self) {
         self.sessions.clear();
         for _ in 0..WRITERS {
-            self.sessions.push((self.session("BEGIN").await, 0, false));
+            self.sessions.push((self.session("BEGIN").await, 0));
         }
     }
 
     async fn step(&mut self, dice: &mut StdRng) {
         let (writer, table) = (dice.random_range(0..WRITERS), *TABLES.choose(dice).unwrap());
-        let (session, depth, has_rolled_back) = &mut self.sessions[writer as usize];
+        let (session, depth) = &mut self.sessions[writer as usize];
         let (roll, found) = (dice.random_range(0..200), statements::describe(session, table).await);
         let statement = match (roll, &found) {
             (0..110, Some(found)) => statements::write(table, found, writer, roll < 40, dice),
-            (110..114, Some(found)) => statements::migration(table, found, *has_rolled_back, dice),
+            (110..114, Some(found)) => statements::migration(table, found, dice),
             (0..114, None) => statements::create_any(table, dice),
             (114..136, _) => {
                 *depth += 1;
                 format!("SAVEPOINT s{depth}")
             }
             (136..148, _) if *depth > 0 => {
-                (*depth, *has_rolled_back) = (dice.random_range(1..=*depth), true);
+                *depth = dice.random_range(1..=*depth);
                 format!("ROLLBACK TO s{depth}")
             }
             (148..152, _) if *depth > 0 => {
@@ -117,7 +117,7 @@ impl Stage {
                 };
                 sql(session, end).await;
                 sql(session, "BEGIN").await;
-                (*depth, *has_rolled_back) = (0, false);
+                *depth = 0;
                 self.prepared.extend(prepares.then_some(name));
                 return self.compare_what_is_answered(dice).await;
             }
@@ -142,7 +142,6 @@ impl Stage {
             _ => return,
         };
         if session.batch_execute(&statement).await.is_err() {
-            *has_rolled_back = *depth > 0;
             sql(session, &if *depth > 0 { format!("ROLLBACK TO s{depth}") } else { "ROLLBACK; BEGIN".into() }).await;
         }
     }

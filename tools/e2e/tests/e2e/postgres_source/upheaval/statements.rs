@@ -161,8 +161,7 @@ pub fn write(table: &str, found: &Description, writer: u64, is_job: bool, dice: 
     }
 }
 
-/// After a rollback to a savepoint there is no `CLUSTER`, which PostgreSQL 15 would let lose rows of the transaction's own.
-pub fn migration(table: &str, found: &Description, follows_rollback: bool, dice: &mut StdRng) -> String {
+pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String {
     let is_free = |name: &&&str| !found.plain.iter().chain(&found.generated).any(|taken| taken == **name);
     let (new, old) = (OTHER_COLUMNS.iter().filter(is_free).choose(dice), found.plain.choose(dice));
     let (ty, serial) =
@@ -197,7 +196,7 @@ pub fn migration(table: &str, found: &Description, follows_rollback: bool, dice:
             format!("DELETE FROM {table} WHERE id % 16 > 0; {alter} ADD {new} text DEFAULT '{long}'")
         }
         (21, ..) => format!("{alter} SET SCHEMA elsewhere; DELETE FROM elsewhere.{table} WHERE id % 7 = 0; ALTER TABLE elsewhere.{table} SET SCHEMA public"),
-        (25, ..) if has_index && !follows_rollback => with_its_index(table, &format!("CLUSTER {table} USING %I")),
+        (25, ..) if has_index => with_its_index(table, &format!("CLUSTER {table} USING %I")),
         (26, ..) if found.identity == Identity::PrimaryKey => {
             let (drop_key, load) = (with_its_index(table, &format!("{alter} DROP CONSTRAINT %I")), fill(table, table, 2000));
             format!("TRUNCATE {table}; {drop_key}; {load} {}", identify(table, table, Identity::PrimaryKey, serial))

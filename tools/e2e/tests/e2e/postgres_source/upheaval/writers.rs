@@ -54,16 +54,13 @@ async fn transact(run: &Run, transaction: &mut Transaction<'_>, writer: u64, dic
     let locks: String = numbers.iter().map(|number| format!("SELECT {lock}({number});")).collect();
     client.batch_execute(&format!("BEGIN; {locks}")).await?;
 
-    let mut has_rolled_back = false;
     for _ in 0..dice.random_range(1..if migrates || is_job { 6 } else { 3 }) {
         let (table, is_rolled_back) = (TABLES[*numbers.iter().choose(dice).unwrap()], dice.random_ratio(1, 8));
         if is_rolled_back || dice.random_ratio(1, 4) {
             transaction.run("SAVEPOINT step".into()).await?;
         }
         let statement = match statements::describe(client, table).await {
-            Some(found) if migrates && dice.random_bool(0.6) => {
-                statements::migration(table, &found, has_rolled_back, dice)
-            }
+            Some(found) if migrates && dice.random_bool(0.6) => statements::migration(table, &found, dice),
             Some(found) => statements::write(table, &found, writer, is_job, dice),
             None if migrates => statements::create_any(table, dice),
             None => "SELECT".into(),
@@ -74,7 +71,6 @@ async fn transact(run: &Run, transaction: &mut Transaction<'_>, writer: u64, dic
         }
         if is_rolled_back {
             transaction.run("ROLLBACK TO step".into()).await?;
-            has_rolled_back = true;
         }
     }
     if dice.random_ratio(1, 10) {

@@ -29,7 +29,13 @@ struct Piece {
 impl Copier {
     /// Starts each copy that can start. It is kept once the stream has passed `kept_at`.
     pub fn start(&mut self, translator: &mut Translator, scene: &Scene, next_reading: u64, kept_at: Lsn) {
-        let Translator { log, tables, .. } = &*translator;
+        let Translator { log, tables, .. } = &mut *translator;
+        // The model of a replica counts no rows, so a count is taken to find that they differ.
+        let recounted = log.unsettled_tables().filter(|it| it.is_being_recounted());
+        for oid in Vec::from_iter(recounted.map(|table| table.schema.oid)) {
+            tables.recopy(log, oid, "its rows do not add up".into());
+        }
+        log.commit_catalog();
         for table in Vec::from_iter(log.unsettled_tables().filter(|it| tables.awaits_copy(log, it)).cloned()) {
             let (oid, writers) = (table.schema.oid, &scene.activity.writers);
             let its_writers = || writers.iter().filter(|writer| writer.0 == oid).cloned().collect();
