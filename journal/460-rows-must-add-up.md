@@ -64,6 +64,6 @@ them and ran `REINDEX` then passed, since the table had had no insert yet. The r
 ## What is left
 
 - [A repeated key is folded until the next count](bugs/repeated-key-is-folded-until-the-next-count.md).
-- [With `pgoutput`, rows that `CLUSTER` drops stay](bugs/rows-that-cluster-drops-stay-on-replicas.md).
+- Rows that `CLUSTER` drops stayed, until [530](530-counting-after-cluster.md).
 - A table that format 9 copied has no balance until its next copy or `TRUNCATE`.
 - A copy of all tables forgets the collations' former order, and leaves such an index to the count.

@@ -277,6 +277,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [473](473-rights-of-any-size.md) Rights of any size
 - [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
+- [530](530-counting-after-cluster.md) Counting a table after `CLUSTER`
 
 ## Security
 

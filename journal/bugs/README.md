@@ -169,7 +169,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`verify` said "agrees" having compared nothing](documented-verify-passes-unread-tables.md)
 - Fixed: [A domain's parameter called its base type's overload](domain-parameter-calls-its-base-types-overload.md)
 - Fixed: [A domain's new constraint reached functions late](domains-constraint-reaches-functions-late.md)
-- **Open:** [In a block with a handler, a query is refused for an error in a branch that the source drops](dropped-branch-beside-a-handler-is-refused.md)
+- Fixed: [In a block with a handler, a query is refused for an error in a branch that the source drops](dropped-branch-beside-a-handler-is-refused.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](dropped-column-read-from-cache.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](emptied-decoder-and-unfit-source-hide-a-restore.md)
@@ -184,6 +184,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A failover that lost commits went unnoticed while a copy of all tables was pending](failover-during-a-pending-copy-hides-lost-commits.md)
 - Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](failover-inside-a-record-costs-a-copy.md)
 - **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
+- Fixed: [A replica that a restarted decoder could not serve warned of lost commits](false-warning-of-lost-commits.md)
 - Fixed: [Comparing a date past the year 294276 with a timestamp was `22008`](far-date-cannot-be-compared-with-a-timestamp.md)
 - Fixed: [Finding no row violated a `NOT NULL` domain](finding-no-row-violates-a-not-null-domain.md)
 - Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](followed-row-fails-under-read-committed.md)
@@ -199,7 +200,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](function-is-told-a-position-beyond-its-snapshot.md)
-- **Open:** [A call of one argument is refused if a type in any schema has its function's name](function-with-a-types-name-is-refused.md)
+- Fixed: [A call of one argument is refused if a type in any schema has its function's name](function-with-a-types-name-is-refused.md)
 - Fixed: [Text made from a function's `"char"` had the collation `C`](functions-char-gives-its-text-the-c-collation.md)
 - Fixed: [A generated column was computed without its writer's settings](generated-column-depends-on-writers-settings.md)
 - Fixed: [A stored column with `AT TIME ZONE` is computed without its writer's `timezone_abbreviations`](generated-column-with-a-writers-abbreviation.md)
@@ -241,7 +242,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A literal beside an array of a domain was not rounded](literal-beside-an-array-of-a-domain.md)
 - Fixed: [`LOCK TABLE` needed no grant](lock-table-needs-no-grant.md)
 - Fixed: [A setting in a login's options kept its backslashes](login-options-keep-their-backslashes.md)
-- **Open:** [A login trigger finds in `pg_settings` the old value of what it has just set](login-trigger-reads-old-pg-settings.md)
+- Fixed: [A login trigger finds in `pg_settings` the old value of what it has just set](login-trigger-reads-old-pg-settings.md)
 - Fixed: [A lone `OUT` parameter of a row type was its first field](lone-out-parameter-of-a-row-type-is-its-first-field.md)
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
 - Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](long-names-ignore-the-encoding.md)
@@ -341,8 +342,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row could take a long value of another table](row-takes-the-long-value-of-another-table.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
-- **Open:** [With `pgoutput`, rows that `CLUSTER` drops through a broken index stay on replicas](rows-that-cluster-drops-stay-on-replicas.md)
-- **Open:** [Rows that PostgreSQL's `CLUSTER` loses stay on replicas](rows-that-cluster-loses-stay-on-replicas.md)
+- Fixed: [Rows that `CLUSTER` drops through a broken index stayed on replicas](rows-that-cluster-drops-stay-on-replicas.md)
+- Fixed: [Rows that PostgreSQL's `CLUSTER` loses stayed on replicas](rows-that-cluster-loses-stay-on-replicas.md)
 - Fixed: [Rows with an `interval(3)` were refused](rows-with-an-interval-of-a-precision-are-refused.md)
 - Fixed: [A safe cast was refused for the word `unknown`](safe-cast-fails-for-the-word-unknown.md)
 - Fixed: [As a leader was deposed, `ROLLBACK TO` said that an existing savepoint did not exist](savepoint-vanishes-at-failover.md)
@@ -866,7 +867,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](reads-queue-behind-jobs-for-wide-rows.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](reconnect-makes-small-commits-wait.md)
 - Fixed: [Records' types took memory without bound](records-shapes-are-never-freed.md)
-- **Open:** [After a `REINDEX`, a small table's count holds up queries of other tables too](recount-holds-up-readers-of-all-tables.md)
+- Fixed: [After a `REINDEX`, a small table's count holds up queries of other tables too](recount-holds-up-readers-of-all-tables.md)
 - Fixed: [An emptied standby decoder could not refill, and `verify` then asked it](refill-meets-a-trimmed-spool.md)
 - Fixed: [A statement of very many subqueries took six times its claim](refused-statement-takes-six-times-its-claim.md)
 - Fixed: [`REINDEX CONCURRENTLY` could cost a copy of a table with two unique indexes and no primary key](reindex-concurrently-costs-a-copy.md)
@@ -875,7 +876,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](replica-that-catches-up-with-wide-rows-exceeds-memory.md)
 - Fixed: [Reports after many jobs with random keys can take a replica over its least budget](reports-over-many-jobs-can-pass-the-least-budget.md)
 - Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](reports-that-lengthen-rows-exceed-memory.md)
-- **Open:** [With text in a key, commits after a restart of the source wait until all its collations and time zones have been read](restart-waits-for-all-collations-and-zones.md)
+- Fixed: [With text in a key, commits after a restart of the source wait until all its collations and time zones have been read](restart-waits-for-all-collations-and-zones.md)
 - Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](retained-spools-exceed-decoder-memory.md)
 - Fixed: [A row that grows a column at a time takes a replica far beyond its memory](row-grown-by-updates-overruns-replica.md)
 - Fixed: [A row stayed too large after its long column was dropped](row-stays-too-large-after-its-column-is-dropped.md)
@@ -927,7 +928,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [psycopg failed to close a named cursor that had run no query](closing-an-unused-named-cursor-fails.md)
 - Fixed: [DECLARE failed beside a migration](declare-fails-beside-a-migration.md)
 - Fixed: [JDBC and asyncpg never recovered from ADD COLUMN](drivers-never-recover-from-a-migration.md)
-- **Open:** [Logins are refused for a moment after a login trigger's function is dropped or renamed](dropped-login-trigger-refuses-logins.md)
+- Fixed: [Logins are refused for a moment after a login trigger's function is dropped or renamed](dropped-login-trigger-refuses-logins.md)
 - Fixed: [Damage before the first copy turned `--read auto` into `pgoutput`](early-damage-turns-auto-into-pgoutput.md)
 - Fixed: [An empty query made the DISCARD ALL after it fail](empty-query-makes-discard-all-fail.md)
 - Fixed: [A cursor that had failed could not be closed](failed-cursor-cannot-be-closed.md)
@@ -967,15 +968,16 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`status` did not name the standby that held commits back](status-does-not-name-the-standby-that-holds-commits.md)
 - Fixed: [A temporary table on the source failed JDBC's metadata of all schemas](temporary-table-on-the-source-fails-jdbc-metadata.md)
 - Fixed: [A session's own settings could take only 8 kB](tenant-settings-over-8-kb-are-refused.md)
+- Fixed: [New checks refused `1x` behind PostgreSQL 14, a writer's `LOCK`, and an array of `cardinal_number`](three-forms-that-new-checks-refused.md)
 - Fixed: [A change of time zone ended a cursor of integers](time-zone-ends-a-cursor-of-integers.md)
 - Fixed: [A TRUNCATE of one table failed all of `freshet verify`](truncate-of-one-table-fails-verify.md)
 - **Open:** [With `pgoutput`, a table is set aside if its key's composite type has ever lost a field](type-that-lost-a-field-before-its-table-was-made-is-no-key.md)
 - Fixed: [In a transaction, a statement failed if a migration came between its Parse and its Execute](uncached-asyncpg-fails-beside-a-migration.md)
 - Fixed: [A query that no client had prepared failed beside a migration](unprepared-query-fails-beside-a-migration.md)
-- **Open:** [With `--publication` and `--exclude`, an upgrade or a restart can exclude tables that are not published yet](unpublished-table-is-taken-for-an-excluded-one.md)
+- Fixed: [With `--publication` and `--exclude`, an upgrade or a restart can exclude tables that are not published yet](unpublished-table-is-taken-for-an-excluded-one.md)
 - Fixed: [`user remove` took a mistyped directory for a missing user](user-remove-takes-a-typo-for-no-such-user.md)
 - Fixed: [`freshet user set`, run as root, locked everybody out](user-set-as-root-locks-everyone-out.md)
-- **Open:** [A login trigger with `current_time`, `inet_client_addr()` or a write that it catches keeps every role out](usual-login-triggers-keep-every-role-out.md)
+- Fixed: [A login trigger with `current_time`, `inet_client_addr()` or a write that it catches keeps every role out](usual-login-triggers-keep-every-role-out.md)
 - Fixed: [`freshet verify` did not name a table that a replica could not read, and compared no further one there](verify-does-not-name-a-table-that-gives-xx001.md)
 - **Open:** [Behind a standby, `freshet verify` fails beside many rolled-back savepoints](verify-fails-behind-a-standby-beside-savepoints.md)
 - Fixed: [`freshet verify` failed beside frequent `TRUNCATE`s](verify-fails-beside-frequent-truncates.md)

@@ -62,6 +62,13 @@ impl Context {
 
     /// Each setting's name and value. As in PostgreSQL, those that applications make up are not listed.
     pub fn all_settings(&self) -> SqlResult<Vec<(String, String)>> {
+        // A login trigger's changes take effect only when it ends.
+        if self.session.user.is_logging_in
+            && let Some(change) = self.session.setting_changes.lock().iter().find(|it| !it.name.contains('.'))
+        {
+            let what = format!("a login trigger that goes on to read pg_settings after it has set {}", change.name);
+            return Err(SqlError::unsupported(what).with_hint("Read it first, or in a later trigger."));
+        }
         let current = |(name, value): (String, String)| {
             let value = self.transaction_setting(&name).map_or(value, str::to_owned);
             (name, value)

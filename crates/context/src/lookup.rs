@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
+use freshet_types::rights::SourceRights;
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 use sqlparser::ast::ObjectName;
 
@@ -12,7 +13,7 @@ use crate::Context;
 use crate::access::{Permit, Readable, Request, catalog_view_oid, narrower_path};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::policies;
-use crate::rights::latest_view;
+use crate::rights::{Privileges, latest_view};
 use crate::system::names::{RELATIONS, kind_of_relation};
 use crate::system::{self, Age, SystemRelation, current_mirror, views};
 
@@ -136,7 +137,7 @@ impl Reference<'_> {
     }
 }
 
-/// Fails if the session's role may not read the whole of each table, as `LockTableAclCheck` in PostgreSQL does. The
+/// Fails unless the session's role may read or write the whole of each table, as `LockTableAclCheck` in PostgreSQL does. The
 /// transaction takes no snapshot for this. A relation that replicas lack passes, since `pg_dump` locks those too.
 pub fn check_may_lock(tables: &[ObjectName], context: &Context) -> SqlResult<()> {
     if context.session.user.role.is_none() {
@@ -148,16 +149,38 @@ pub fn check_may_lock(tables: &[ObjectName], context: &Context) -> SqlResult<()>
         context.session.search_path = path.into();
     }
     for table in tables {
-        match Reference::within(table, context.database_name())?.find(&context, &*view) {
-            Ok(Some(Allowed { readable: Readable::Columns { denial, .. }, .. })) => {
-                return Err(SqlError::clone(&denial));
-            }
+        let name = Reference::within(table, context.database_name())?;
+        let denial = match name.find(&context, &*view) {
+            Ok(Some(Allowed { readable: Readable::Columns { denial, .. }, .. })) => SqlError::clone(&denial),
             // Row security has the same code, and no say in a lock.
-            Err(error) if error.message.starts_with("permission denied") => return Err(error),
-            _ => {}
+            Err(error) if error.message.starts_with("permission denied") => error,
+            _ => continue,
+        };
+        if denial.message.starts_with("permission denied for schema") || !may_lock_as_writer(&name, &context, &*view)? {
+            return Err(denial);
         }
     }
     Ok(())
+}
+
+/// From PostgreSQL 16 a grant that allows a stronger lock allows the weakest too. Only the mirror has those grants.
+fn may_lock_as_writer(name: &Reference<'_>, context: &Context, view: &dyn View) -> SqlResult<bool> {
+    let user = &context.session.user;
+    let (Some(login), Some(role), 16..) = (&user.role, user.current_role(), context.locale.conventions.major_version)
+    else {
+        return Ok(false);
+    };
+    let mut unchecked = context.clone();
+    unchecked.session.user.bypasses_row_security = true;
+    let Ok(Some(Allowed { found: Found::Stored(table), .. })) = name.find(&unchecked, view) else { return Ok(false) };
+    let (Some(oid), Some(mirror), Some(rights)) =
+        (Mirror::table_oid(table.id, view)?, Mirror::read(view)?, SourceRights::read(view)?)
+    else {
+        return Ok(false);
+    };
+    let granted =
+        login.mirrored_grants.of(&mirror, context.database_name(), view)?.on_relation(&rights.roles, role, oid);
+    Ok(granted.is_some_and(|granted| granted.has_any(Privileges::of_letters("awdDm"))))
 }
 
 /// Between two readings of the catalog, no name is known to be missing, or to be there.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use freshet_types::database::Transaction;
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult, SqlState, TableState};
 
 use crate::Context;
 
@@ -35,7 +35,7 @@ impl TableWait {
         if !TableWait::may_help(&error) || self.waited >= WAIT_MAX {
             return Err(error);
         }
-        if !txn.forget_view(context.session.in_transaction) {
+        if !txn.forget_view(context.session.in_transaction) && !TableState::is_counting(&error) {
             let error = SqlError::new(SqlState::SERIALIZATION_FAILURE, error.message);
             return Err(error.with_hint("It will stay so in this transaction's snapshot. Run the transaction again."));
         }

@@ -210,7 +210,7 @@ impl Applier {
         self.store.balances().add_entries(end, entries);
         self.end = end;
         for &(table, _) in entries.iter().filter(|(_, entry)| *entry == Entry::Copied { is_hidden: true }) {
-            if self.deferred.is_empty() && !self.store.snapshot().is_counted_by_readers(table) {
+            if self.deferred.is_empty() && !self.store.snapshot().is_soon_counted(table) {
                 self.publish().await?;
                 let count = self.store.snapshot().count_hidden(table)?;
                 counting::finish(count).await;

@@ -31,7 +31,8 @@ pub(crate) async fn run(node: Arc<Node>, database: DatabaseId, store: Store) -> 
     tokio::select! {
         biased;
         never = report_wrong_tables(&node, database, &store) => match never {},
-        Err(fault) = count_due_tables(&store) => Err(fault),
+        Err(fault) = count_due_tables(&store, true) => Err(fault),
+        Err(fault) = count_due_tables(&store, false) => Err(fault),
         Err(fault) = count_written_tables(&store) => Err(fault),
     }
 }
@@ -44,21 +45,25 @@ pub(crate) async fn finish(count: Option<RowCount>) {
     }
 }
 
-async fn count_due_tables(store: &Store) -> Result<Infallible, Fault> {
+/// Small tables and large ones each have such a loop, so that no reader of the first waits for the second.
+async fn count_due_tables(store: &Store, are_small: bool) -> Result<Infallible, Fault> {
     let balances = store.balances();
     loop {
-        let due = [Standing::Uncounted, Standing::Suspect].map(|standing| balances.tables(standing)).concat();
+        let news = balances.news.notified();
+        let mut due = [Standing::Uncounted, Standing::Suspect].map(|standing| balances.tables(standing)).concat();
+        let due_count = due.len();
+        due.retain(|&table| store.snapshot().is_soon_counted(table) == are_small);
         for &table in &due {
             let count = store.snapshot().count(table)?;
             finish(count).await;
             yield_now().await;
         }
         store.snapshot().forget_closed_balances();
-        if due.is_empty() {
-            let _ = timeout(ROUND_PAUSE, balances.news.notified()).await;
+        if due_count == 0 {
+            let _ = timeout(ROUND_PAUSE, news).await;
         } else {
             // Thousands of tables may be waiting for the end of a hidden copy.
-            sleep(DUE_PAUSE + PAUSE_FOR_A_TABLE * due.len() as u32).await;
+            sleep(DUE_PAUSE + PAUSE_FOR_A_TABLE * due_count as u32).await;
         }
     }
 }

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use freshet_net::peer::{Broken, ProgressReport};
 use freshet_store::Store;
@@ -20,8 +21,11 @@ use freshet_stream::Stream;
 use freshet_types::{Comparison, Lsn, SourcePosition, Tip};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 const REMEMBERED_MAX: usize = 64;
+/// A decoder that has just started vouches within a second of its first frame, unless it has lost its source again.
+const FIRST_VOUCH_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct SourceHistory {
@@ -36,6 +40,8 @@ pub(crate) struct SourceHistory {
     believed: Mutex<Option<(Lsn, Tip)>>,
     /// The upstream that last refused our stream did not show that the source has all of it.
     is_refused_unvouched: AtomicBool,
+    /// Since when such refusals have come from upstreams that have no vouch at all.
+    unvouched_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -123,6 +129,18 @@ impl SourceHistory {
             self.withdraw(if ours.lsn < tip.lsn { ours } else { tip });
         }
         Ok(())
+    }
+
+    /// Whether a refusal of our `tip` is too early to count. The upstream is in a later session, and has yet to say
+    /// anything of the source's history, which may well have all our commits.
+    pub fn awaits_vouch(&self, report: &ProgressReport, tip: Tip) -> bool {
+        let is_silent = report.vouch.is_none() && report.withdrawn.is_none();
+        let mut since = self.unvouched_since.lock();
+        if is_silent && self.is_behind_postgres() && has_gone_on_unvouched(report, tip) {
+            return since.get_or_insert_with(Instant::now).elapsed() < FIRST_VOUCH_WAIT;
+        }
+        *since = None;
+        false
     }
 
     /// The upstream that has given this report does not go back to our `tip`.

@@ -105,7 +105,7 @@ pub struct Balances {
     /// Whether a task counts tables, and reports those that are wrong. A kept copy has none, and
     /// shows the rows that it has.
     is_watched: AtomicBool,
-    /// Wakes that task: a table has got a balance, or is to be counted soon.
+    /// Wakes the loops of that task: a table has got a balance, or is to be counted soon.
     pub news: Notify,
     /// Held by the one reader that is counting a table.
     pub(crate) reader_turn: Mutex<()>,
@@ -119,7 +119,7 @@ impl Balances {
             for (table, balance) in stored {
                 accounts.by_table.insert(table, Account::new(balance, lsn));
                 accounts.guarded.extend(balance.standing.is_guarded().then_some(table));
-                self.news.notify_one();
+                self.announce();
             }
         });
     }
@@ -149,7 +149,7 @@ impl Balances {
     pub fn add_entries(&self, at: Lsn, entries: &[(TableId, Entry)]) {
         self.edit(|accounts| entries.iter().for_each(|&(table, entry)| accounts.enter(table, entry, at)));
         if entries.iter().any(|(_, entry)| !matches!(entry, Entry::Add(_))) {
-            self.news.notify_one();
+            self.announce();
         }
     }
 
@@ -220,6 +220,12 @@ impl Balances {
             let is_gone = |table: &TableId| by_table[table].closed_at.is_some_and(|at| at < oldest);
             Vec::from_iter(guarded.extract_if(.., is_gone)).iter().for_each(|table| _ = by_table.remove(table));
         });
+    }
+
+    /// Wakes whoever waits for news, and whoever next does.
+    fn announce(&self) {
+        self.news.notify_waiters();
+        self.news.notify_one();
     }
 
     fn edit(&self, change: impl FnOnce(&mut Accounts)) {

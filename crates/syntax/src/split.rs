@@ -100,7 +100,7 @@ pub fn lexeme(text: &[u8]) -> (usize, Lexeme) {
     (length, Lexeme::Other)
 }
 
-fn is_word_part(byte: u8) -> bool {
+pub fn is_word_part(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
 }
 

@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 
 use freshet_types::TableId;
-use freshet_types::settings::DatabaseSettings;
+use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 
 use crate::catalog::{Catalog, Replicated, Rows};
 use crate::pgoutput::Oid;
@@ -28,9 +28,9 @@ impl Catalog {
         self.tables.iter().filter_map(|(&oid, table)| Some((oid, table.distrusted_key_file?))).collect()
     }
 
-    /// Whether a new library on the source could break any table's key.
-    pub fn has_collated_keys(&self) -> bool {
-        self.tables.values().any(|table| !table.key_orders.is_empty())
+    /// The collations by which a new library on the source could break a table's key.
+    pub fn collations_of_keys(&self) -> BTreeSet<Oid> {
+        self.tables.values().flat_map(|table| &table.key_orders).map(|order| order.collation).collect()
     }
 }
 
@@ -61,11 +61,15 @@ impl Translator {
         self.distrust(&distrusted, "a replica's rows of it still do not add up, so some may share a key")
     }
 
-    /// Commits the source's settings, and distrusts each key whose collation has changed by them.
-    /// After an error, the log must still be sent.
+    /// Commits the source's settings, and [takes their collations](Translator::take_collations).
     pub fn take_settings(&mut self, settings: &DatabaseSettings) -> Result<()> {
-        let reordered = self.log.learn_orders(&settings.collations);
         self.log.commit_settings(settings);
+        self.take_collations(&settings.collations)
+    }
+
+    /// Distrusts each key whose collation is among these, and has changed. After an error, the log must still be sent.
+    pub fn take_collations(&mut self, collations: &[CollationDefinition]) -> Result<()> {
+        let reordered = self.log.learn_orders(collations);
         self.distrust(&reordered, "a collation of its key has changed, so its index must be rebuilt with REINDEX")
     }
 

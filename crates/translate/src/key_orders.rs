@@ -17,7 +17,7 @@ use crate::pgoutput::Oid;
 /// How one collation has ordered text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyOrder {
-    collation: Oid,
+    pub(crate) collation: Oid,
     /// A digest of the words that were sorted. Another release may have other words.
     words: u64,
     /// A digest of their order, and of the library's version.

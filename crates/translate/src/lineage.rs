@@ -20,6 +20,10 @@ pub struct Lineage {
     /// Of the changes and copies that the stream has yet to pass. Only the server that left them is sure to have them.
     pub coming_landmarks: Vec<Landmark>,
     pub waymark: Option<Waymark>,
+    /// The highest oid of a relation that `--exclude` has been held against, if a publication chooses the tables. A source
+    /// that loses commits gives oids out again. It is left out while `None`, for the patches of earlier releases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newest_judged: Option<Oid>,
 }
 
 impl Lineage {

@@ -22,6 +22,7 @@ pub struct ExcludedTables(Mutex<Remembered>);
 struct Remembered {
     tables: BTreeMap<Oid, Exclusion>,
     is_saved: bool,
+    newest_judged: Option<Oid>,
 }
 
 /// What the judge that feeds the stream has decided about columns so far. The catalog's mirror goes by this.
@@ -83,7 +84,7 @@ impl ExcludedTables {
     pub fn restore(&self, saved: &KeptOff) {
         let tables = saved.0.iter().filter(|((_, column), _)| *column == WHOLE_TABLE);
         let tables = tables.map(|(&(oid, _), text)| (oid, Exclusion::from_text(text))).collect();
-        *self.0.lock() = Remembered { tables, is_saved: true };
+        *self.0.lock() = Remembered { tables, is_saved: true, newest_judged: None };
     }
 
     /// Whether anything has changed since they were last restored or saved.
@@ -106,7 +107,8 @@ impl ExcludedTables {
 
     /// Retains trust in only some oids. The others may have been given out again, so their tables must show a mark too.
     pub fn retain(&self, is_trusted: impl Fn(Oid) -> bool) {
-        let Remembered { tables, is_saved } = &mut *self.0.lock();
+        let Remembered { tables, is_saved, newest_judged } = &mut *self.0.lock();
+        newest_judged.take_if(|oid| !is_trusted(*oid));
         for (_, table) in tables.iter_mut().filter(|(oid, it)| !it.is_in_doubt && !is_trusted(**oid)) {
             (table.is_in_doubt, *is_saved) = (true, false);
         }
@@ -122,10 +124,20 @@ impl ExcludedTables {
         self.0.lock().tables.get(&table).is_some_and(|known| known.marks.contains(&mark))
     }
 
+    /// The highest oid that a judge has looked at since the source's oids were last [in doubt](ExcludedTables::retain).
+    pub fn newest_judged(&self) -> Option<Oid> {
+        self.0.lock().newest_judged
+    }
+
+    pub(crate) fn note_judged(&self, newest: Option<Oid>) {
+        let mut remembered = self.0.lock();
+        remembered.newest_judged = remembered.newest_judged.max(newest);
+    }
+
     /// Notes that this entry of `--exclude` may have named a table while no judge looked.
     pub fn suspect(&self, table: Oid, flag: &str) {
         let exclusion = || Exclusion { flag: flag.into(), marks: Vec::new(), is_in_doubt: false };
-        let Remembered { tables, is_saved } = &mut *self.0.lock();
+        let Remembered { tables, is_saved, .. } = &mut *self.0.lock();
         *is_saved &= tables.contains_key(&table);
         tables.entry(table).or_insert_with(exclusion);
     }
@@ -155,7 +167,7 @@ impl ExcludedTables {
 
     /// Notes that a relation is not excluded, or no longer exists.
     pub(crate) fn note_absence(&self, relation: Oid, exists: bool) {
-        let Remembered { tables, is_saved } = &mut *self.0.lock();
+        let Remembered { tables, is_saved, .. } = &mut *self.0.lock();
         if exists {
             *is_saved &= tables.remove(&relation).is_none();
         } else if let Some(table) = tables.get_mut(&relation) {
@@ -164,7 +176,7 @@ impl ExcludedTables {
     }
 
     pub(crate) fn clear(&self) {
-        let Remembered { tables, is_saved } = &mut *self.0.lock();
+        let Remembered { tables, is_saved, .. } = &mut *self.0.lock();
         *is_saved &= std::mem::take(tables).is_empty();
     }
 }

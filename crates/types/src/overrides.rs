@@ -14,8 +14,27 @@ use crate::settings::DatabaseSettings;
 use crate::{Change, Format, Malformed, Op, SqlResult};
 
 pub const LARGE_OBJECTS: (&str, &str) = ("pg_catalog", "pg_largeobject_metadata");
-/// See [`Overrides::types`]. No real schema has this name, and it sorts first.
-pub const CASTS_SCHEMA: &str = "";
+
+/// A type of the source's own that a call by its name could mean a cast to.
+#[derive(Clone, Copy)]
+pub struct CalledType<'a> {
+    pub schema: &'a str,
+    /// Whether it is an enum or a range. No built-in type has the same bytes, so only text is cast to it by a call.
+    pub is_only_parsed: bool,
+}
+
+impl<'a> CalledType<'a> {
+    /// What stands for its schema in [`Overrides::types`]. No real schema's name has a NUL, so these sort first.
+    pub fn to_place(self) -> String {
+        format!("\0{}{}", if self.is_only_parsed { 'p' } else { 'a' }, self.schema)
+    }
+
+    /// `None` for the name of a real schema.
+    pub fn of_place(place: &'a str) -> Option<CalledType<'a>> {
+        let (kind, schema) = place.strip_prefix('\0')?.split_at_checked(1)?;
+        Some(CalledType { schema, is_only_parsed: kind == "p" })
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overrides {
@@ -23,7 +42,7 @@ pub struct Overrides {
     /// [`LARGE_OBJECTS`] while that may have a row.
     pub relations: BTreeSet<(String, String)>,
     /// The same, of each type that could hide an enum, a domain or a built-in one, and of each that it could hide.
-    /// Under [`CASTS_SCHEMA`], the name of each type of the source's own that a call could mean a cast to.
+    /// Before those comes the name of each [`CalledType`].
     pub types: BTreeSet<(String, String)>,
     pub overloads: BTreeSet<Overload>,
     pub casts: BTreeSet<Cast>,

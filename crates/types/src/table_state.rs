@@ -56,6 +56,14 @@ impl TableState {
     /// How the reason begins of a table for which a copy of all tables is waiting.
     pub const AMONG_ALL: &str = "all tables are being copied";
 
+    /// The reason of a table that a replica has whole, and has yet to [count](crate::balance).
+    pub const COUNTING: &str = "this replica is still counting its rows";
+
+    /// Whether the error is that of a table in the state [`TableState::COUNTING`]. Its snapshot will do once that ends.
+    pub fn is_counting(error: &SqlError) -> bool {
+        error.state == SqlState::OBJECT_IN_USE && error.message.ends_with(TableState::COUNTING)
+    }
+
     pub fn name(&self) -> &'static str {
         match self {
             TableState::Streaming => "streaming",

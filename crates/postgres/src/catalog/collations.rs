@@ -1,7 +1,7 @@
 //! Reads the source's collations, and has it run each on the [probes](freshet_value::locale::probe) by which a replica
 //! judges its own libraries. A query may name any of them, so all are read: about 800, where PostgreSQL has ICU.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::settings::{CollationDefinition, CollationProbe, CollationProvider};
 use freshet_value::locale::probe;
@@ -38,7 +38,31 @@ pub(crate) async fn read(
     sql: &mut Connection,
     stand_ins: &BTreeMap<String, String>,
 ) -> Result<Vec<CollationDefinition>> {
-    let mut listed: Vec<Listed> = sql.ask_names(include_str!("collations.sql")).await?;
+    let mut listed = list(sql).await?;
+    let mut definitions = define(sql, &mut listed).await?;
+    for (name, stand_in) in stand_ins {
+        let position = |name: &str| {
+            let advice = format!("it has no collation \"{name}\"; correct --collation-stand-in");
+            listed.iter().position(|it| it.name == name).ok_or(Interruption::Setup(advice))
+        };
+        position(stand_in)?;
+        definitions[position(name)?].stand_in = Some(stand_in.clone());
+    }
+    Ok(definitions)
+}
+
+/// Reads only the collations with these oids, which is quick.
+pub(crate) async fn read_some(sql: &mut Connection, oids: &BTreeSet<u32>) -> Result<Vec<CollationDefinition>> {
+    let mut listed = list(sql).await?;
+    listed.retain(|collation| oids.contains(&collation.oid));
+    define(sql, &mut listed).await
+}
+
+async fn list(sql: &mut Connection) -> Result<Vec<Listed>> {
+    sql.ask_names(include_str!("collations.sql")).await
+}
+
+async fn define(sql: &mut Connection, listed: &mut [Listed]) -> Result<Vec<CollationDefinition>> {
     let mut first_of_kind = BTreeMap::new();
     for (index, collation) in listed.iter_mut().enumerate() {
         let first = collation.icu_case_rules().map(|rules| *first_of_kind.entry(rules).or_insert(index));
@@ -59,14 +83,6 @@ pub(crate) async fn read(
     for (index, first) in listed.iter().enumerate().filter_map(|(index, it)| Some((index, it.case_as?))) {
         let case = definitions[first].probe.as_ref().map(|probe| probe.case.clone()).unwrap_or_default();
         definitions[index].probe.iter_mut().for_each(|probe| probe.case.clone_from(&case));
-    }
-    for (name, stand_in) in stand_ins {
-        let position = |name: &str| {
-            let advice = format!("it has no collation \"{name}\"; correct --collation-stand-in");
-            listed.iter().position(|it| it.name == name).ok_or(Interruption::Setup(advice))
-        };
-        position(stand_in)?;
-        definitions[position(name)?].stand_in = Some(stand_in.clone());
     }
     Ok(definitions)
 }

@@ -52,6 +52,12 @@ struct Suspect {
     has_new_owner: bool,
 }
 
+impl Suspect {
+    fn resembles_excluded(&self) -> bool {
+        self.has_its_index || self.is_detached
+    }
+}
+
 /// The schema and the name of each table that was replicated before the time that nobody saw.
 pub(crate) type KnownNames<'a> = &'a (dyn Fn(&str, &str) -> bool + Sync);
 
@@ -97,9 +103,14 @@ pub(crate) async fn keep_off(sql: &mut Connection, source: &Source, known: &Cata
             rotated_before_a_copy(sql, source, flag).await?.into_iter().for_each(|oid| excluded.suspect(oid, flag));
         } else if known.choices.excluded.contains(flag) {
             let had_all = known.choices.tables.is_none() && known.choices.publication.is_none();
-            let newest = known.tables.keys().max().copied().filter(|_| !had_all).unwrap_or(0);
+            let judged = known.lineage.as_ref().map(|lineage| lineage.newest_judged);
+            let newest = known.tables.keys().max().copied().max(judged.flatten()).filter(|_| !had_all).unwrap_or(0);
             let mut finding = Finding::ask(sql, source, flag, &format!("> '{newest}'")).await?;
             finding.suspects.retain(|it| !known.tables.contains_key(&it.oid));
+            // A stream of format 9 does not say which unpublished tables it has seen, so its own rule stands in.
+            if known.choices.publication.is_some() && judged == Some(None) {
+                finding.suspects.retain(Suspect::resembles_excluded);
+            }
             let is_known_name = |schema: &str, table: &str| {
                 known.tables.values().any(|known| known.schema.schema == schema && known.schema.table == table)
             };
@@ -127,7 +138,7 @@ pub(crate) async fn keep_off_new(
     for flag in escapable(source).iter().filter(|_| !touched.new_tables.is_empty()) {
         let mut finding = Finding::ask(sql, source, flag, &format!("= ANY ({})", array(&touched.new_tables))).await?;
         // `pg_restore` makes each table and gives it an owner between two readings, while the excluded name is free.
-        finding.suspects.retain(|it| !it.has_new_owner || it.has_its_index || it.is_detached);
+        finding.suspects.retain(|it| !it.has_new_owner || it.resembles_excluded());
         let holder = finding.holder.as_ref().and_then(|holder| view.get::<PgClass>(holder.oid));
         let is_held = !touched.has_renamed_schema && holder.is_some_and(|it| !touched.types.contains(&it.reltype));
         finding.in_doubt(is_held, is_known_name).for_each(|oid| source.seen.excluded_tables.suspect(oid, flag));

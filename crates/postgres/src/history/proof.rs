@@ -197,6 +197,7 @@ mod tests {
         let marks = [10, 40].into_iter().flat_map(move |main| places.map(|spare| (main, spare)));
         marks.flat_map(move |(main, spare)| {
             places.map(|waymark| Lineage {
+                newest_judged: None,
                 database: 5,
                 server_start: "earlier".into(),
                 landmark: landmark(main),

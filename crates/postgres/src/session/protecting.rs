@@ -41,3 +41,16 @@ pub(super) async fn take_up_flags(
     source.seen.excluded_tables.save_in(&mut known.kept_off_before);
     Ok(())
 }
+
+/// Has the next frame save which tables are excluded, and how far the judges have looked for those.
+pub(super) fn save_judgements(source: &Source, log: &mut Sequencer) {
+    let excluded = &source.seen.excluded_tables;
+    // In this order, so that no table counts as judged before its exclusion is saved.
+    let newest = log.catalog().choices.publication.as_ref().and_then(|_| excluded.newest_judged());
+    if excluded.has_news() {
+        excluded.save_in(&mut log.catalog_mut().kept_off_before);
+    }
+    if log.catalog().lineage.as_ref().is_some_and(|lineage| lineage.newest_judged < newest) {
+        log.lineage_mut().into_iter().for_each(|lineage| lineage.newest_judged = newest);
+    }
+}

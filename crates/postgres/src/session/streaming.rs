@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::copy_meter::CopyMeter;
 use super::feed::Feed;
 use super::proofs::Proofs;
+use super::protecting;
 use super::translation::Translation;
 use crate::Result;
 use crate::catalog::mirror::Mirrored;
@@ -139,10 +140,7 @@ impl Translation<'_> {
                 has_inherited = false;
                 translator.log.catalog_mut().kept_off_before.forget_columns();
             }
-            let excluded_tables = &session.source.seen.excluded_tables;
-            if excluded_tables.has_news() {
-                excluded_tables.save_in(&mut translator.log.catalog_mut().kept_off_before);
-            }
+            protecting::save_judgements(&session.source, &mut translator.log);
             proofs.tend(&mut translator.log, &mut outlet.sql).await?;
             translator.log.commit_catalog();
             outlet.send_unless_empty(&mut translator.log).await?;

@@ -165,7 +165,8 @@ async fn steer(
         let Lanes { commits, spools, address } = lanes.take().expect("they have just broken");
         commits.task.stop().await;
         spools.task.stop().await;
-        let is_refusal = matches!(broken, Broken::TooOld(_));
+        let is_refusal = matches!(broken, Broken::TooOld(_))
+            && !node.source_history.awaits_vouch(choice.lock().current_report(), stream.tip());
         if is_refusal {
             node.source_history.hear_refusal(choice.lock().current_report(), stream.tip());
         }

@@ -87,6 +87,7 @@ impl Binder<'_> {
                 let now = self.call(&name, Vec::new())?;
                 self.call("with precision", vec![now, arguments.remove(0)])
             }
+            ("current_time", ..=1) => self.current_time(arguments),
             ("concat", 1..) => self.concat(arguments),
             _ if let Some(value) = self.catalog_call(&name, &arguments)? => Ok(value),
             _ if let Some(ty @ Type::Array(_)) = arguments.first().and_then(|first| first.ty) => {
@@ -136,6 +137,9 @@ impl Binder<'_> {
     pub fn call(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let arguments = arguments.into_iter().map(|it| self.name_as_text(it)).collect::<SqlResult<_>>()?;
         let arguments = self.positions_as_text(name, arguments)?;
+        if let Some(value) = self.zoned_time_call(name, &arguments)? {
+            return Ok(value);
+        }
         let given: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         if let Some(call) = PolymorphicCall::resolve(name, &given)? {
             let arguments = arguments.into_iter().map(|it| self.as_argument_of(name, it)).collect::<SqlResult<_>>()?;

@@ -33,6 +33,9 @@ impl Binder<'_> {
         if value.ty.is_none() && Known::of(ty) == Some(Known::Position) {
             return self.as_position(value);
         }
+        if ty == Type::Time && super::zoned_times::is_zoned_time(&value) {
+            return self.without_zone(&value);
+        }
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             self.locale.overrides.check_cast(Type::Jsonb, ty, Coercion::Explicit)?;
             let scalar = self.call(&format!("jsonb to {}", catalog_name(ty)), vec![value])?;

@@ -24,6 +24,7 @@ mod revoked;
 mod routines;
 mod rows;
 mod sets;
+mod zoned_times;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -293,6 +294,10 @@ impl<'a> Binder<'a> {
                 data_type: data_type @ ast::DataType::Array(_),
                 format: None,
             } if let Array(ast::Array { elem, named: true }) = &**expr => {
+                if oids::is_array_of_cardinals(data_type) {
+                    let integers = self.array(elem, Some(Type::Int4))?;
+                    return self.explicit_cast(integers, data_type);
+                }
                 self.check_type_name(data_type)?;
                 let element = element_type(self.type_of(data_type)?);
                 if oids::name_bytes_max(data_type).is_none() || elem.is_empty() {

@@ -44,6 +44,11 @@ pub(super) fn declared_result(function: &str) -> Declared {
 impl Binder<'_> {
     /// `None` unless the type is one of the system's that is held as another, and limits that.
     pub(super) fn catalog_cast(&mut self, value: &Typed, data_type: &DataType) -> SqlResult<Option<Typed>> {
+        if is_array_of_cardinals(data_type) {
+            let ty = Type::array_of(Type::Int4);
+            let integers = Typed::new(self.coerce(value.clone(), ty, Coercion::Explicit)?, ty);
+            return self.call("cardinal numbers", vec![integers]).map(Some);
+        }
         let function = match type_name(data_type).as_deref() {
             Some("name" | "sql_identifier") => "name",
             Some("char") if value.ty.is_none_or(is_string) => "\"char\"",
@@ -222,6 +227,11 @@ pub(super) fn name_bytes_max(data_type: &DataType) -> Option<i64> {
         "char" => Some(1),
         _ => None,
     }
+}
+
+pub(super) fn is_array_of_cardinals(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _))
+        if type_name(element).as_deref() == Some("cardinal_number"))
 }
 
 pub(super) fn is_array_of_names(data_type: &DataType) -> bool {

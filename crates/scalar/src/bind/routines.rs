@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshet_context::namespace::{PG_CATALOG, Reference};
 use freshet_syntax::SPREAD_ARGUMENT;
 use freshet_syntax::error::syntax_error;
+use freshet_types::overrides::CalledType;
 use freshet_types::routine::{MovingForm, Parameter, Routine};
 use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
@@ -12,7 +13,7 @@ use freshet_value::composite::{RECORD, fields_of};
 use freshet_value::format::type_oid;
 use freshet_value::generic::Generic;
 use freshet_value::locale::Derivation;
-use freshet_value::typing::{array_type, element_type, is_collatable, unbounded};
+use freshet_value::typing::{array_type, element_type, is_collatable, is_string, unbounded};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName};
 
 use super::extensions::stand_in;
@@ -231,7 +232,15 @@ impl<'a> Binder<'a> {
         let as_type = ast::DataType::Custom(written.clone(), Vec::new());
         let is_built_in = system_type(&as_type).is_some()
             || !type_of(&as_type).is_err_and(|error| error.state == SqlState::UNDEFINED_OBJECT);
-        if !is_built_in && !self.locale.overrides.may_call_type(&choice.routine.name) {
+        // A kept plan does not go by the path's types, so a bare name may mean one in any schema.
+        let (name, given) = (reference(written, caller)?, arguments[0].ty);
+        let may_be_parsed =
+            given.is_none_or(|ty| is_string(ty) || matches!(ty, Type::Citext(_) | Type::Enum(_) | Type::Opaque(_)));
+        let may_be_cast = |to: CalledType| {
+            name.schema.as_deref().is_none_or(|schema| schema == to.schema)
+                && (may_be_parsed || !to.is_only_parsed || self.locale.overrides.have_casts())
+        };
+        if !is_built_in && !self.locale.overrides.called_types(&choice.routine.name).any(may_be_cast) {
             return Ok(());
         }
         Err(SqlError::unsupported(format_args!("this call of {written}, which is also the name of a type,"))

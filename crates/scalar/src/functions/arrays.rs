@@ -9,6 +9,7 @@ use freshet_value::error::{check_length, mistyped};
 use super::polymorphic::CollationUse::{Characters, Equality, Order};
 use super::polymorphic::Slot::{self, Any, ArrayOf, Element};
 use super::polymorphic::{INT, Polymorphic, TEXT, TEXTS, function};
+use super::system::cardinal_number;
 use super::{Arguments, list, text};
 
 const ARRAY: Slot = Slot::Array;
@@ -69,6 +70,7 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     function("array of one", &[Element], ARRAY, |a| list([Ok(a.values[0].clone())])).taking_nulls(),
     function("checked array", &[ARRAY], ARRAY, |a| a.array(0)?.to_value()),
     function("array of names", &[ARRAY, INT], ARRAY, names),
+    function("cardinal numbers", &[ARRAY], ARRAY, |a| a.array(0)?.map(cardinal_number)),
     function("cut to names", &[ARRAY], ARRAY, cut_to_names),
     function("array or empty", &[ARRAY], ARRAY, |a| or_empty(a, 0)?.to_value()).taking_nulls(),
 ];

@@ -27,6 +27,7 @@ mod system;
 mod text;
 mod text_search;
 mod time;
+mod zoned_times;
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -118,6 +119,7 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         text::FUNCTIONS,
         math::FUNCTIONS,
         time::FUNCTIONS,
+        zoned_times::FUNCTIONS,
         interval::FUNCTIONS,
         json::read::FIXED,
         network::FUNCTIONS,

@@ -1,11 +1,13 @@
 //! Operators and functions of `inet` and `cidr`.
 
+use std::net::SocketAddr;
+
 use freshet_types::Type::{Bool, Cidr, Inet, Int4, Text};
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use freshet_value::error::mistyped;
 use freshet_value::network::Network;
 
-use super::{Arguments, Function, immutable, text};
+use super::{Arguments, Function, immutable, stable, text};
 
 pub(super) static FUNCTIONS: &[Function] = &[
     immutable("<<", &[Inet, Inet], Bool, |a| test(a, |left, right| right.contains(left) && right.bits < left.bits)),
@@ -19,7 +21,16 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("set_masklen", &[Inet, Int4], Inet, |a| Ok(with_bits(a)?.to_value())),
     immutable("set_masklen", &[Cidr, Int4], Cidr, |a| Ok(with_bits(a)?.masked().to_value())),
     immutable("network", &[Inet], Cidr, |a| Ok(network(a, 0)?.masked().to_value())),
+    stable("inet_client_addr", Inet, |a| {
+        Ok(client(a).and_then(|it| Network::new(it.ip().to_canonical(), None)).map_or(Value::Null, |it| it.to_value()))
+    }),
+    stable("inet_client_port", Int4, |a| Ok(client(a).map_or(Value::Null, |it| Value::Int(it.port().into())))),
 ];
+
+/// The address that the session's client has connected from.
+fn client(a: Arguments<'_>) -> Option<SocketAddr> {
+    a.context.session.activity.peer.parse().ok()
+}
 
 fn network(a: Arguments<'_>, index: usize) -> SqlResult<Network> {
     Network::decode(a.bytes(index)?).ok_or_else(mistyped)

@@ -40,8 +40,10 @@ pub(super) static FUNCTIONS: &[Function] = &[
         Ok(a.context.runtime.database.last_commit_time().map_or(Value::Null, |time| Value::Timestamp(time.0 as i64)))
     }),
     Function { arguments: &[Text, Bool], ..stable("revoked call", Bool, deny) },
-    immutable("cardinal number", &[Int4], Int4, |a| within_domain(a, "cardinal_number", a.integer(0)? >= 0)),
-    immutable("yes or no", &[Text], Text, |a| within_domain(a, "yes_or_no", matches!(a.text(0)?, "YES" | "NO"))),
+    immutable("cardinal number", &[Int4], Int4, |a| cardinal_number(a.values[0].clone())),
+    immutable("yes or no", &[Text], Text, |a| {
+        within_domain(a.values[0].clone(), "yes_or_no", matches!(a.text(0)?, "YES" | "NO"))
+    }),
     immutable("pg_lsn", &[Text], Text, |a| text(position(a, 0)?.to_string())),
     immutable("pg_wal_lsn_diff", &[Text, Text], NUMERIC, distance),
 ];
@@ -64,10 +66,16 @@ fn deny(a: Arguments<'_>) -> SqlResult<Value> {
     Err(SqlError::new(state, a.text(0)?))
 }
 
-/// The argument, if it `is_valid` for this domain of `information_schema`.
-fn within_domain(a: Arguments<'_>, domain: &str, is_valid: bool) -> SqlResult<Value> {
+/// The value, unless it is negative.
+pub(super) fn cardinal_number(value: Value) -> SqlResult<Value> {
+    let is_valid = !matches!(value, Value::Int(..0));
+    within_domain(value, "cardinal_number", is_valid)
+}
+
+/// The value, if it `is_valid` for this domain of `information_schema`.
+fn within_domain(value: Value, domain: &str, is_valid: bool) -> SqlResult<Value> {
     if is_valid {
-        return Ok(a.values[0].clone());
+        return Ok(value);
     }
     let message = format!("value for domain information_schema.{domain} violates check constraint \"{domain}_check\"");
     Err(SqlError::new(SqlState::CHECK_VIOLATION, message))

@@ -13,7 +13,9 @@ use std::ops::ControlFlow;
 
 use freshet_context::system::PG_CATALOG;
 use freshet_syntax::{parse_query, walk};
-use sqlparser::ast::{self, BinaryOperator, Expr, SelectItem, SetExpr, Visitor};
+use sqlparser::ast::{
+    self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem, SetExpr, Visitor,
+};
 
 use super::variables::parameter_of;
 use crate::{Function, Volatility, name_in_schema};
@@ -57,9 +59,16 @@ impl Finder {
             _ if parameter_of(expr).is_some() => {}
             _ if is_constant(expr) => self.add(expr),
             Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.find_in_chain(expr, op),
-            Expr::Case { operand: None, conditions, else_result, .. } => {
+            Expr::Case { operand, conditions, else_result, .. } => {
+                operand.iter().for_each(|operand| self.find(operand));
                 for ast::CaseWhen { condition, result } in conditions {
                     self.find(condition);
+                    let equals = |operand: &Expr| Expr::BinaryOp {
+                        left: Expr::Nested(operand.clone().into()).into(),
+                        op: BinaryOperator::Eq,
+                        right: Expr::Nested(condition.clone().into()).into(),
+                    };
+                    let condition = &operand.as_deref().map_or_else(|| condition.clone(), equals);
                     let earlier_guards = self.guards.len();
                     self.guard(condition, Expr::IsNotTrue);
                     self.find(result);
@@ -67,6 +76,16 @@ impl Finder {
                     self.guard(condition, Expr::IsTrue);
                 }
                 else_result.iter().for_each(|result| self.find(result));
+            }
+            Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+                if name_in_schema(name, PG_CATALOG).is_some_and(|name| name == "coalesce") =>
+            {
+                for argument in &list.args {
+                    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) = argument {
+                        self.find(argument);
+                        self.guard(argument, Expr::IsNotNull);
+                    }
+                }
             }
             _ => self.visit_children(expr, 1),
         }

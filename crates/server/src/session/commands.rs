@@ -88,24 +88,6 @@ impl Session<'_> {
         })
     }
 
-    /// Runs the triggers that the source fires at a login of this role, in one transaction. An error ends the session.
-    pub(super) async fn run_login_triggers(&mut self) -> SqlResult<()> {
-        let role = self.settings.now().source().and_then(|source| source.role(&self.context.session.user.name));
-        let Some(functions) = role.map(|role| role.login_triggers.clone()).filter(|all| !all.is_empty()) else {
-            return Ok(());
-        };
-        for function in &functions {
-            self.start_statement();
-            self.enter(false)?;
-            let Client { requests, replies } = &mut *self.client;
-            let mut work = Box::pin(plan::run_login_trigger(function, Block::query(&mut self.block), &self.context));
-            attend(requests, replies, &self.context.interrupt, work.as_mut()).await?;
-            drop(work);
-            self.apply_set_config()?;
-        }
-        self.commit_implicit().await
-    }
-
     fn refuse_block(&self, command: &str, alone: bool) -> SqlResult<()> {
         if alone && !self.is_amid_transaction() {
             return Ok(());

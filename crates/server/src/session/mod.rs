@@ -6,6 +6,7 @@
 mod commands;
 mod cursors;
 mod extended;
+mod login_triggers;
 mod name;
 mod portal;
 mod prepared;

@@ -1,8 +1,8 @@
 //! Holds a table's rows against its [balance](crate::balances), and keeps readers from a table that
 //! may lack some.
 //!
-//! A count reads keys alone. A reader that comes to a small table before its count makes that
-//! itself, so only a large one is ever refused for want of a count.
+//! A count reads keys alone. A reader that comes to a tiny table before its count makes that
+//! itself. For any other it is told to wait, and holds no thread meanwhile.
 
 use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::View;
@@ -17,6 +17,8 @@ use crate::layout;
 
 /// On disk. Counting so much holds a reader up for about a tenth of a second.
 const SMALL_TABLE_BYTES_MAX: u64 = 64 << 20;
+/// A reader counts so much in a few milliseconds, on a thread that other sessions share.
+const TINY_TABLE_BYTES_MAX: u64 = 1 << 20;
 const STEP_ROWS: usize = 64 << 10;
 
 /// A count of one table's rows that is under way.
@@ -80,8 +82,8 @@ impl Snapshot {
         }))
     }
 
-    /// Whether the table's first reader would count it, sooner than be refused.
-    pub fn is_counted_by_readers(&self, table: TableId) -> bool {
+    /// Whether a count of the table is so short that its readers may as well wait for it.
+    pub fn is_soon_counted(&self, table: TableId) -> bool {
         self.estimate_bytes(table, &KeyRange::default()) <= SMALL_TABLE_BYTES_MAX
     }
 
@@ -91,12 +93,12 @@ impl Snapshot {
         self.shared.balances.forget_closed(held.first().copied().unwrap_or(self.pin.lsn));
     }
 
-    /// Counts a small table, if that is due before anyone reads it.
+    /// Counts a tiny table, if that is due before anyone reads it.
     #[inline]
     pub(super) fn count_if_due(&self, table: TableId) -> SqlResult<()> {
         let balances = &self.shared.balances;
         let is_due = || matches!(balances.guard(table, self.pin.lsn), Some(Standing::Uncounted | Standing::Suspect));
-        if is_due() && self.is_counted_by_readers(table) {
+        if is_due() && self.estimate_bytes(table, &KeyRange::default()) <= TINY_TABLE_BYTES_MAX {
             let _turn = balances.reader_turn.lock();
             if is_due()
                 && let Some(mut count) = self.count(table)?
@@ -108,14 +110,13 @@ impl Snapshot {
     }
 
     /// What keeps readers from a table that the stream has whole, if anything does. A small table that is yet to be
-    /// counted is no trouble, unless a reader `has_tried` to count it.
+    /// counted is no trouble, unless a reader `has_tried` to read it. A large one answers while it is only suspect.
     #[inline]
     pub(super) fn doubt_of_rows(&self, table: TableId, has_tried: bool) -> Option<TableState> {
         let reason = match self.shared.balances.guard(table, self.pin.lsn)? {
             Standing::Wrong => "this replica's rows of it do not add up",
-            Standing::Uncounted if has_tried || !self.is_counted_by_readers(table) => {
-                "this replica is still counting its rows"
-            }
+            Standing::Uncounted if has_tried || !self.is_soon_counted(table) => TableState::COUNTING,
+            Standing::Suspect if has_tried && self.is_soon_counted(table) => TableState::COUNTING,
             _ => return None,
         };
         Some(TableState::Copying { reason: reason.into() })

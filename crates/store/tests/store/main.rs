@@ -1,5 +1,6 @@
 //! The store through its public face, on both engines.
 
+mod balances;
 mod copies;
 mod counted;
 mod folders;

@@ -104,6 +104,7 @@ impl Judge {
                 );
             }
         }
+        self.rules.once_excluded.note_judged(relations.last().copied());
     }
 }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::name::PUBLIC;
-use freshet_types::overrides::{CASTS_SCHEMA, Overrides, looks_like_sequence};
+use freshet_types::overrides::{CalledType, Overrides, looks_like_sequence};
 
 use crate::pgoutput::Oid;
 use crate::system_catalog::rows::{PG_CATALOG, PgClass, PgNamespace, PgPublication, PgPublicationRel, PgType};
@@ -84,9 +84,11 @@ fn find(
         }
     }
     for namesakes in type_names.iter().map(|name| view.types_named(name)) {
-        let mut called = namesakes.iter().filter(|it| can_be_called(it));
-        if let Some(it) = called.find(|it| schema(it.typnamespace) != "information_schema") {
-            overrides.types.insert((CASTS_SCHEMA.to_owned(), it.typname.clone()));
+        for it in namesakes.iter().filter(|it| can_be_called(it)) {
+            let (schema, is_only_parsed) = (&*schema(it.typnamespace), b"erm".contains(&it.typtype));
+            if schema != "information_schema" {
+                overrides.types.insert((CalledType { schema, is_only_parsed }.to_place(), it.typname.clone()));
+            }
         }
         if namesakes.len() > 1 && namesakes.iter().any(can_be_hidden) {
             overrides.types.extend(namesakes.into_iter().map(|it| (schema(it.typnamespace), it.typname)));

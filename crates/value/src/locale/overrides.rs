@@ -3,7 +3,7 @@
 //! arguments, whether or not the source would prefer it.
 
 use freshet_types::database::View;
-use freshet_types::overrides::{CASTS_SCHEMA, Cast, ClosedFunction, Overload, Overrides, looks_like_sequence};
+use freshet_types::overrides::{CalledType, Cast, ClosedFunction, Overload, Overrides, looks_like_sequence};
 use freshet_types::routine::RoutineEntry;
 use freshet_types::settings::CollationDefinition;
 use freshet_types::{SqlError, SqlResult, Type};
@@ -103,6 +103,11 @@ impl SourceOverrides {
         self.listed.types.contains(&(schema.to_owned(), name.to_owned()))
     }
 
+    /// Whether `CREATE CAST` has made any cast.
+    pub fn have_casts(&self) -> bool {
+        !self.listed.casts.is_empty()
+    }
+
     pub fn have_types(&self) -> bool {
         self.type_namesakes().next().is_some()
     }
@@ -112,12 +117,17 @@ impl SourceOverrides {
     }
 
     fn type_namesakes(&self) -> impl Iterator<Item = &String> {
-        self.listed.types.iter().rev().map_while(|(schema, name)| (schema != CASTS_SCHEMA).then_some(name))
+        self.listed
+            .types
+            .iter()
+            .rev()
+            .map_while(|(schema, name)| CalledType::of_place(schema).is_none().then_some(name))
     }
 
-    /// Whether a call by this name may be a cast to a type of the source's own.
-    pub fn may_call_type(&self, name: &str) -> bool {
-        self.have_type(CASTS_SCHEMA, name)
+    /// The types of the source's own that have this name, in any schema.
+    pub fn called_types(&self, name: &str) -> impl Iterator<Item = CalledType<'_>> {
+        let all = self.listed.types.iter().map_while(|(place, name)| Some((CalledType::of_place(place)?, name)));
+        all.filter(move |(_, listed)| *listed == name).map(|(called, _)| called)
     }
 
     /// The source's own, by their full names.

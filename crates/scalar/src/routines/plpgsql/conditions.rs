@@ -78,6 +78,8 @@ pub fn may_be_caught(error: &SqlError, context: &Context) -> bool {
         SqlState::INSUFFICIENT_PRIVILEGE => {
             context.session.user.tables.is_none() && context.session.user.role.is_some()
         }
+        // A login trigger runs as on a standby, and any other function as on the source.
+        SqlState::READ_ONLY_SQL_TRANSACTION => context.session.user.is_logging_in,
         // A setting of the application's own that has not been given a value.
         SqlState::UNDEFINED_OBJECT => {
             error.message.starts_with("unrecognized configuration") && error.message.contains('.')

@@ -10,8 +10,8 @@ use super::conditions;
 use super::scopes::Scopes;
 use super::tokens::Tokens;
 use super::tree::{
-    Block, Declaration, DeclaredType, Function, Handler, Into, Iteration, NamedRelation, Place, Query, Raise, Source,
-    Statement,
+    Block, Declaration, DeclaredType, Function, Handler, Into, Iteration, LOGIN_VARIABLES, NamedRelation, Place, Query,
+    Raise, Source, Statement,
 };
 use crate::routines::sql_body::parser_for;
 use crate::routines::variables::Precedence;
@@ -50,6 +50,9 @@ pub fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Function>
     }
     scopes.declare("$0");
     scopes.declare("found");
+    if routine.is_event_trigger() {
+        LOGIN_VARIABLES.iter().for_each(|(name, _)| _ = scopes.declare(name));
+    }
     let mut parser = Parser { tokens, scopes, depth: 0 };
     let body = parser.label().and_then(|label| parser.block(label))?;
     Ok(Function { body, names: parser.scopes.names })

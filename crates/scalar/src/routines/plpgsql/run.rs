@@ -20,7 +20,8 @@ use super::conditions;
 use super::data::{Datum, Variables, as_row};
 use super::declarations::{null_of_relation, null_of_type};
 use super::tree::{
-    Block, Declaration, DeclaredType, Function, Into, Iteration, Place, Query, Raise, Source, Statement,
+    Block, Declaration, DeclaredType, Function, Into, Iteration, LOGIN_VARIABLES, Place, Query, Raise, Source,
+    Statement,
 };
 use crate::routines::descriptor::Descriptor;
 use crate::routines::fragment::{Fragment, RETRY_DEPTH_MAX, Rows, charge};
@@ -89,6 +90,11 @@ pub fn run(
         variables.declare_as(variable, of.clone(), value.clone())?;
     }
     variables.declare_as(routine.parameters.len(), whole.clone(), Value::Null)?;
+    if routine.is_event_trigger() {
+        for (variable, (_, value)) in (routine.parameters.len() + 2..).zip(LOGIN_VARIABLES) {
+            variables.declare_as(variable, Descriptor::plain(Type::Text), Value::Text(value.into()))?;
+        }
+    }
     let (handled, reworded, raise_is_reworded) = Default::default();
     let mut call = Call {
         routine,

@@ -4,7 +4,10 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 
 use crate::routines::fragment::Fragment;
 
-/// A whole body. The first variables are the parameters, then `$0`, and then `FOUND`.
+/// The variables that tell a login trigger of its event, and their values.
+pub const LOGIN_VARIABLES: [(&str, &str); 2] = [("tg_event", "login"), ("tg_tag", "LOGIN")];
+
+/// A whole body. The first variables are the parameters, then `$0`, `FOUND`, and a trigger's [`LOGIN_VARIABLES`].
 pub struct Function {
     pub(super) body: Block,
     /// The name of each variable.

@@ -547,9 +547,15 @@ async fn a_table_that_was_seen_outside_the_publication_is_in_no_doubt_after_a_re
     trio.run("INSERT INTO orders VALUES (1)").await;
     trio.assert_returns("orders").await;
     trio.run("ALTER PUBLICATION chosen ADD TABLE tags").await;
-    let replica = trio.catch_up(&trio.replica).await;
-    let refusal = replica.simple_query("TABLE tags").await.err();
-    let is_missing = refusal.is_some_and(|it| it.code().is_some_and(|state| state.code() == "42P01"));
-    let promise = async { assert!(!is_missing, "tags is kept off") };
-    expect_failure("unpublished-table-is-taken-for-an-excluded-one", Shows::Saying("tags is kept off"), promise).await;
+    trio.assert_returns("tags").await;
+
+    // One that nobody has seen is still in doubt.
+    trio.decoder.kill();
+    trio.run("CREATE TABLE audit (id int)").await;
+    trio.run("ALTER TABLE audit RENAME TO archive; ALTER TABLE archive REPLICA IDENTITY FULL").await;
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO orders VALUES (2)").await;
+    trio.assert_returns("orders").await;
+    trio.run("ALTER PUBLICATION chosen ADD TABLE archive").await;
+    assert_kept_off(&trio, &["archive"]).await;
 }

@@ -7,9 +7,10 @@ use std::process::Command;
 use tempfile::TempDir;
 use tokio_postgres::error::SqlState;
 
-use super::promises::wait_for_log;
+use super::locales::answer;
+use super::promises::{follow, wait_for_log};
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Shows, expect_failure, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, Shows, expect_failure, output_of, sql, wait_for};
 
 /// What a replica logs of a table whose rows are fewer or more than its balance.
 pub const ALARM: &str = "do not add up";
@@ -200,4 +201,41 @@ async fn a_key_whose_collation_has_changed_is_no_key_until_it_is_rebuilt() {
     assert_eq!(sql(&replica, totals).await, ["1000|2000"]);
     // No replica ever had a folded row, and the table whose key has no collation was left alone.
     assert_eq!((trio.replica.log().contains(ALARM), trio.copies_of("orders")), (false, 0));
+}
+
+#[tokio::test]
+async fn a_collated_key_does_not_hold_up_commits_after_a_restart() {
+    let accounts =
+        "CREATE COLLATION site (locale = 'en_US.UTF-8'); CREATE TABLE accounts (name text COLLATE site PRIMARY KEY)";
+    let postgres = Postgres::start_with(&["wal_level=logical", "max_prepared_transactions=1"]).await;
+    sql(&postgres.connect().await, accounts).await;
+    let mut trio = follow(postgres, &[]).await;
+    trio.assert_returns("accounts").await;
+    // Of all that a decoder reads, only the time zones need this view.
+    trio.run("BEGIN; LOCK pg_timezone_names; PREPARE TRANSACTION 'zones'").await;
+    trio.postgres.stop().await;
+    trio.postgres.restart().await;
+    trio.run("INSERT INTO accounts VALUES ('a')").await;
+    assert_eq!(trio.read("TABLE accounts").await, ["a"]);
+}
+
+#[tokio::test]
+async fn a_transaction_keeps_its_snapshot_while_it_waits_for_a_recount() {
+    let visits = "CREATE TABLE visits (id int8 PRIMARY KEY);
+        INSERT INTO visits SELECT hashint8extended(g, 0) FROM generate_series(1, 200000) AS g;";
+    let trio = Trio::start(&format!("{ORDERS} {visits}")).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    wait_for("the copy", async || reader.simple_query("TABLE visits LIMIT 1").await.ok()).await;
+    let read = "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders; SELECT id FROM visits WHERE id = 0; COMMIT";
+    let until_shown = async {
+        loop {
+            match answer(&reader, read).await {
+                Ok(rows) if rows == ["0"] => return,
+                Ok(_) => {}
+                // With a polled catalog the table is altered first, and that does need a later snapshot.
+                Err(said) => assert!(said.contains("altered") && sql(&reader, "ROLLBACK").await.is_empty(), "{said}"),
+            }
+        }
+    };
+    tokio::join!(trio.run("INSERT INTO visits VALUES (0); REINDEX TABLE visits"), until_shown);
 }

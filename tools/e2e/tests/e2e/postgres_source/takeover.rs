@@ -260,6 +260,27 @@ async fn so_it_does_rather_than_empty_a_stream_that_its_partner_cannot_continue(
 }
 
 #[tokio::test]
+async fn a_replica_that_a_restarted_decoder_cannot_serve_warns_of_no_loss() {
+    let mut trio = Trio::start_with(ORDERS, &FORGETFUL).await;
+    trio.assert_returns("orders").await;
+    trio.replica.pause();
+    trio.decoder.restart().await;
+    wait_until_it_forgets(&trio).await;
+
+    // The decoder is kept from its first vouch until the replica has been refused.
+    let source = trio.postgres.connect().await;
+    trio.decoder.kill();
+    sql(&source, "ALTER ROLE freshet NOLOGIN").await;
+    trio.decoder.start();
+    trio.replica.resume();
+    wait_for_log(&trio.replica, "its log no longer goes back that far").await;
+    sql(&source, "ALTER ROLE freshet LOGIN").await;
+    wait_for_log(&trio.replica, "taking a new base backup").await;
+    assert!(!trio.replica.log().contains("may have lost commits"), "{}", trio.replica.log());
+    assert_eq!(trio.replica.status().await.kept_copies, [""; 0]);
+}
+
+#[tokio::test]
 async fn and_if_its_partner_is_lost_in_the_midst_of_a_refill() {
     let mut pair = Pair::start().await;
     pair.standby.wipe();

@@ -1,6 +1,6 @@
 //! A role's session begins with the source's `ON login` triggers, or not at all.
 
-use crate::harness::{Postgres, Shows, connect, expect_failure, sql, wait_for};
+use crate::harness::{Postgres, connect, sql, wait_for};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 use crate::postgres_source::roles::{follow, log_in};
@@ -75,43 +75,51 @@ async fn a_login_whose_trigger_cannot_run_is_refused() {
 #[tokio::test]
 async fn a_login_trigger_that_a_standby_runs_lets_its_roles_in() {
     let trio = with_triggers(&["
-        IF session_user = 'acme' THEN PERFORM extract(hour FROM current_time); RAISE LOG '%', inet_client_addr();
-        ELSIF session_user = 'other' THEN
-            BEGIN UPDATE closed.accounts SET tenant = tenant; EXCEPTION WHEN read_only_sql_transaction THEN END;
-        END IF;"])
+        DECLARE hour integer = EXTRACT('hour' FROM current_time at time zone 'utc');
+        BEGIN IF hour <> extract(hour FROM now() AT TIME ZONE 'utc') THEN RAISE 'another hour'; END IF; END;
+        PERFORM set_config('app.event', concat_ws(' ', TG_EVENT, tg_tag, host(inet_client_addr()), inet_client_port() > 0), false);
+        BEGIN UPDATE closed.accounts SET tenant = tenant; EXCEPTION WHEN read_only_sql_transaction THEN END;
+        BEGIN INSERT INTO closed.accounts SELECT * FROM closed.accounts WHERE false; EXCEPTION WHEN OTHERS THEN END;"])
     .await;
-    let promise = async {
-        for role in ["acme", "other"] {
-            let refusal = log_in(&trio.replica.sql_address, role, "postgres").await.err();
-            assert_eq!(refusal, None, "{role} is kept out");
-        }
-    };
-    expect_failure("usual-login-triggers-keep-every-role-out", Shows::Saying("is kept out"), promise).await;
+    let sessions = trio.sessions_of("acme").await;
+    let questions = "
+        SHOW app.event
+        SET TIME ZONE 'Asia/Kolkata'
+        SELECT current_time::text = split_part(now()::text, ' ', 2), current_time::time = localtime, pg_typeof(current_time)
+        SELECT current_time(0)::text = split_part(current_timestamp(0)::text, ' ', 2)
+        SELECT (current_time AT TIME ZONE 'America/St_Johns')::time = (now() AT TIME ZONE 'America/St_Johns')::time
+        SELECT date_part('minute', current_time) = date_part('minute', now()), right(current_time::text, 6) FROM invoices";
+    sessions.assert_same(&format!("SET app.tenant = 'a' {questions} \n SET enable_nestloop = off {questions}")).await;
+    for unknown in ["SELECT extract(epoch FROM current_time)", "SELECT current_time < '12:00'"] {
+        assert!(answer(&sessions.replica, unknown).await.is_err_and(|said| said.contains("0A000")), "{unknown}");
+    }
 }
 
 #[tokio::test]
 async fn a_login_trigger_finds_no_old_value_in_pg_settings() {
     let trio = with_triggers(&["
-        SET application_name = 'set';
-        PERFORM set_config('app.seen', (SELECT setting FROM pg_settings WHERE name = 'application_name'), false);"])
+        IF session_user = 'acme' THEN SET application_name = 'set'; ELSE SET app.other = 'set'; END IF;
+        PERFORM set_config('app.seen', (SELECT count(*)::text FROM pg_settings WHERE name = 'application_name'), false);"])
     .await;
-    let promise = async {
-        if let Ok(session) = log_in(&trio.replica.sql_address, "acme", "postgres").await {
-            assert_eq!(sql(&session, "SHOW app.seen").await, ["set"], "it has read the old value");
-        }
-    };
-    expect_failure("login-trigger-reads-old-pg-settings", Shows::Saying("the old value"), promise).await;
+    trio.wait_for_refusal("acme", "pg_settings after it has set application_name").await;
+    assert_eq!(sql(&trio.replica_as("other").await, "SHOW app.seen").await, ["1"]);
 }
 
 #[tokio::test]
-async fn a_login_passes_just_after_its_triggers_function_is_dropped() {
-    let trio = with_triggers(&["NULL;"]).await;
+async fn a_login_passes_just_after_its_triggers_function_is_renamed_or_dropped() {
+    let step = "PERFORM set_config('app.steps', concat(current_setting('app.steps', true), 'x'), false);";
+    let trio = with_triggers(&["SET app.first = 'on';", step]).await;
     trio.replica_as("acme").await;
-    trio.run("DROP FUNCTION closed.step0 CASCADE").await;
-    trio.catch_up(&trio.replica).await;
-    let refusal = log_in(&trio.replica.sql_address, "acme", "postgres").await.err();
-    let promise = async { assert_eq!(refusal, None, "acme is kept out") };
-    expect_failure("dropped-login-trigger-refuses-logins", Shows::SometimesSaying("is kept out"), promise).await;
+    for (migration, seen) in [
+        ("ALTER FUNCTION closed.step1 RENAME TO \"Last\"", "on|x"),
+        ("DROP FUNCTION closed.\"Last\" CASCADE", "on|none"),
+    ] {
+        trio.run(migration).await;
+        trio.catch_up(&trio.replica).await;
+        let session = log_in(&trio.replica.sql_address, "acme", "postgres").await.expect(migration);
+        let settings = "SELECT current_setting('app.first'), coalesce(current_setting('app.steps', true), 'none')";
+        assert_eq!(sql(&session, settings).await, [seen]);
+    }
 }
 
 #[tokio::test]

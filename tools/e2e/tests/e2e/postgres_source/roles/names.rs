@@ -1,8 +1,9 @@
 //! A name that a role may not use is denied wherever it stands, unless the source has looked it up already.
 
-use crate::harness::{Shows, assert_mentions, expect_failure};
+use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, sql};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
+use crate::postgres_source::roles::follow;
 
 const SCHEMA: &str = r#"
     CREATE TABLE wages (id int PRIMARY KEY, amount int); INSERT INTO wages VALUES (1, 10), (2, 20);
@@ -132,6 +133,21 @@ async fn a_lock_needs_a_grant_on_the_whole_table() {
         ["days", "wages", "bound, closed.notes"].map(|it| format!("BEGIN; LOCK {it} IN ACCESS SHARE MODE \n ROLLBACK"));
     let without_block = "LOCK TABLE days IN ACCESS SHARE MODE";
     assert_same_for_each_role(&format!("SET row_security = off \n {} \n {without_block}", locks.join("\n"))).await;
+}
+
+#[tokio::test]
+async fn from_16_a_role_that_may_only_write_can_lock() {
+    let postgres = Postgres::start_at_least(16, &["wal_level=logical"]).await;
+    let grants =
+        "CREATE ROLE writer LOGIN; GRANT INSERT ON wages, closed.notes TO writer; GRANT UPDATE (id) ON days TO writer";
+    sql(&postgres.connect().await, &format!("{SCHEMA}; {grants}")).await;
+    let trio = follow(postgres, &[]).await;
+    trio.assert_returns("wages").await;
+    trio.assert_returns("days").await;
+    trio.read("SELECT count(*) FROM pg_class").await;
+    let locks =
+        ["wages", "days", "closed.notes"].map(|it| format!("BEGIN; LOCK {it} IN ACCESS SHARE MODE \n ROLLBACK"));
+    trio.sessions_of("writer").await.assert_same(&locks.join("\n")).await;
 }
 
 #[tokio::test]

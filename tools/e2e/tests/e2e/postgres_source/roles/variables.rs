@@ -50,10 +50,12 @@ async fn a_variable_of_information_schemas_domain_is_checked() {
         SELECT (-1)::information_schema.cardinal_number
         SELECT 0::information_schema.cardinal_number, NULL::information_schema.cardinal_number
         SELECT 'YESTERDAY'::information_schema.yes_or_no, 'NO'::information_schema.yes_or_no
+        SELECT '{1,-1}'::information_schema.cardinal_number[]
+        SELECT ARRAY[-1]::information_schema.cardinal_number[]
+        SELECT '{0,NULL}'::information_schema.cardinal_number[], ARRAY[1, 2]::information_schema.cardinal_number[]
         SELECT 'no'::information_schema.yes_or_no
         SELECT '2020-01-01 00:00:00.126'::information_schema.time_stamp";
     sessions.assert_same(queries).await;
-    assert!(answer(&sessions.replica, "SELECT '{-1}'::information_schema.cardinal_number[]").await.is_err());
 }
 
 #[tokio::test]

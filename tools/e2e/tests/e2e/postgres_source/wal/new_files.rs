@@ -224,6 +224,8 @@ async fn a_job_that_takes_a_tables_key_away_leaves_rows_that_the_vacuum_can_read
                        INSERT INTO orders SELECT md5(g::text) FROM generate_series(1, 20000) g;";
     let job = trio.begin(&format!("{} {without_key}", many_orders(100))).await;
     trio.wait_for_staging().await;
+    let sent_bytes = trio.decoder.status().await.open_transactions[0].received_bytes;
+    trio.replica.wait_until("stages all", |status| status.open_transactions[0].staged_bytes >= sent_bytes).await;
     sql(&job, "ROLLBACK").await;
 
     // Only this job leaves a table with a megabyte of garbage.

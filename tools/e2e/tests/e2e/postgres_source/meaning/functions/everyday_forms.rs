@@ -299,6 +299,9 @@ const CAREFUL: &str = "
         BEGIN RETURN coalesce(y, same(x), x::int::text); EXCEPTION WHEN others THEN RETURN 'caught'; END $$;
     CREATE FUNCTION search(field text, x text) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
         BEGIN RETURN (SELECT count(*) FROM t WHERE CASE field WHEN 'id' THEN id = x::int ELSE name = x END);
+        EXCEPTION WHEN others THEN RETURN -1; END $$;
+    CREATE FUNCTION fallback(a int, x int) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+        BEGIN RETURN (SELECT count(*) FROM t WHERE id < 0 AND id = coalesce(a, id + 10 / x));
         EXCEPTION WHEN others THEN RETURN -1; END $$";
 
 #[tokio::test]
@@ -310,9 +313,8 @@ async fn a_simple_expression_beside_a_handler_computes_only_what_it_reaches() {
 async fn a_query_beside_a_handler_may_have_a_branch_that_planning_drops() {
     let trio = Trio::start(CAREFUL).await;
     let login = Login { trio: &trio, user: "freshet" };
-    login.assert_alike(&["SELECT search('id', '1')"], &[]).await;
-    let promise = login.assert_alike(&["SELECT search('name', 'one')"], &[]);
-    expect_failure("dropped-branch-beside-a-handler-is-refused", Shows::Saying("0A000"), promise).await;
+    let dropped = ["SELECT search('id', '1')", "SELECT search('name', 'one')", "SELECT fallback(1, 0)"];
+    login.assert_alike(&dropped, &["SELECT fallback(NULL, 0)"]).await;
 }
 
 #[tokio::test]
@@ -325,6 +327,8 @@ async fn a_function_may_have_the_name_of_a_type_that_its_call_cannot_mean() {
     .await;
     let login = Login { trio: &trio, user: "freshet" };
     login.assert_alike(&["SELECT user_role(1::bigint), api.email('a'::text)"], &[]).await;
-    let promise = login.assert_alike(&["SELECT user_role(1)", "SELECT api.email('a')"], &[]);
-    expect_failure("function-with-a-types-name-is-refused", Shows::Saying("also the name of a type"), promise).await;
+    let casts = ["SELECT user_role('admin')", "SELECT public.email(1)"];
+    trio.run("CREATE FUNCTION user_role(text) RETURNS text RETURN 'called'; CREATE FUNCTION email(int8) RETURNS int RETURN 0")
+        .await;
+    login.assert_alike(&["SELECT user_role(1)", "SELECT api.email('a')"], &casts).await;
 }
