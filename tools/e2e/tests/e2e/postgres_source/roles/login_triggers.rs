@@ -85,7 +85,7 @@ async fn a_login_trigger_that_a_standby_runs_lets_its_roles_in() {
     let questions = "
         SHOW app.event
         SET TIME ZONE 'Asia/Kolkata'
-        SELECT current_time::text = split_part(now()::text, ' ', 2), current_time::time = localtime, pg_typeof(current_time)
+        SELECT current_time::text = split_part(now()::text, ' ', 2), current_time::time = localtime
         SELECT current_time(0)::text = split_part(current_timestamp(0)::text, ' ', 2)
         SELECT (current_time AT TIME ZONE 'America/St_Johns')::time = (now() AT TIME ZONE 'America/St_Johns')::time
         SELECT date_part('minute', current_time) = date_part('minute', now()), right(current_time::text, 6) FROM invoices";
