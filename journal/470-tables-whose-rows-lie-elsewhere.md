@@ -39,6 +39,7 @@ a columnar table, and `create_hypertable`. Each held. pgcolumnar was not tried.
 
 ## What is given up
 
-`freshet verify` still reads each heap by pages. An extension that keeps rows elsewhere, has no access method of its own and is not one of these two, goes unseen.
+An extension that keeps rows elsewhere, has no access method of its own and is not one of these two, goes unseen until `freshet verify`. That still reads each heap by pages, since
+one query for all rows would keep the table locked throughout. But it asks for that query's plan, and fails if the plan has a custom scan or another relation.
 
 An access method that only wraps the heap was followed with `pgoutput`, and is now set aside. The catalog does not say what a method does.

@@ -206,7 +206,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A stored column with `AT TIME ZONE` is computed without its writer's `timezone_abbreviations`](generated-column-with-a-writers-abbreviation.md)
 - Fixed: [`GREATEST` and `LEAST` of `char(n)` compared the padding](greatest-of-char-compares-the-padding.md)
 - Fixed: [`GROUP BY (name)` took the output's name before the column's](group-by-a-name-in-parentheses.md)
-- **Open:** [In a report's `WHERE`, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
+- **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
@@ -578,7 +578,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
 - **Open:** [A copy makes `DROP ROLE` fail for a table's former owner](copy-leaves-a-procedure-that-fails-drop-role.md)
 - Fixed: [A crash of the source amid a copy made `DROP ROLE` fail for good](crash-amid-a-copy-leaves-a-procedure.md)
-- Fixed: [With `pgoutput`, `create_hypertable` failed for a new table](create-hypertable-fails-on-the-source.md)
+- **Open:** [With `pgoutput`, `create_hypertable` fails for a table that has had rows, or was there at the first start](create-hypertable-fails-on-the-source.md)
 - Fixed: [The end of a copy could make a `CREATE INDEX` on the source fail](create-index-fails-as-a-copy-ends.md)
 - Fixed: [The decoder made its source crash again and again](decoder-crashes-the-source-again-and-again.md)
 - Fixed: [A decoder left a slot with no cap on another cluster's standby](decoder-leaves-an-uncapped-slot-on-a-strangers-standby.md)

@@ -1,4 +1,4 @@
-//! The last try of a report that has failed on its data, and has a correlated subquery.
+//! The last try of a report that has failed on its data, and has a correlated subquery, or a guard with any subquery.
 //!
 //! Its first two plans make a join of such a subquery, for all outer rows at once. The [second](crate::bind::carry_failures)
 //! keeps most failures as values, but not that of a key of a sort, a group or a join. So

@@ -114,7 +114,12 @@ impl Owner {
             "DECLARE copied SCROLL CURSOR FOR WITH stored AS MATERIALIZED ({select}) TABLE stored;
              MOVE FORWARD ALL IN copied; MOVE ABSOLUTE 0 IN copied"
         );
-        format!("CALL {}({})", self.procedure(), escape_literal(&store))
+        self.execute(&store)
+    }
+
+    /// A statement that runs these with the owner's rights.
+    pub fn execute(&self, statements: &str) -> String {
+        format!("CALL {}({})", self.procedure(), escape_literal(statements))
     }
 
     pub fn obstacle(&self, table: &TableSchema, message: &str) -> Obstacle {

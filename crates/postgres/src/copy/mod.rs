@@ -10,6 +10,7 @@ mod generated;
 mod guard;
 mod lookout;
 pub(crate) mod new_slot;
+mod other_scans;
 pub(crate) mod planned_code;
 mod reader;
 mod rewrites;
@@ -81,6 +82,8 @@ pub(crate) struct Target {
     pub patience: Option<Duration>,
     /// If it is read with that role's rights.
     owner: Option<Owner>,
+    /// It is not read, but fails if the planner has [other scans](other_scans) for it.
+    is_only_planned: bool,
     has_failed: AtomicBool,
 }
 
@@ -143,7 +146,12 @@ pub(crate) struct Copier {
 
 impl Target {
     pub fn new(id: TableId, schema: TableSchema, extent: Extent) -> Target {
-        Target { id, schema, extent, patience: None, owner: None, has_failed: false.into() }
+        Target { id, schema, extent, patience: None, owner: None, is_only_planned: false, has_failed: false.into() }
+    }
+
+    /// A target that brings no rows, and fails if a query of the table would not read its own pages.
+    pub fn planned(id: TableId, schema: TableSchema) -> Target {
+        Target { is_only_planned: true, ..Target::new(id, schema, Extent::Count) }
     }
 }
 
@@ -207,10 +215,11 @@ impl Copier {
 async fn copy(work: &Arc<Work>, reader: &mut Reader<'_>, targets: Vec<Target>, readers_max: usize) -> Result<()> {
     work.has_lost_patience.store(false, Relaxed);
     reader.begin_unless_begun().await?;
-    let (mut owners, mut measured, mut measure) = (reader.owners(&targets).await?, Vec::new(), Measure::default());
+    let (owners, mut measured, mut measure) = (reader.owners(&targets).await?, Vec::new(), Measure::default());
     for mut target in targets {
-        target.owner = owners.remove(&target.schema.oid);
+        target.owner = owners.get(&target.schema.oid).cloned();
         let pages = match &target.extent {
+            _ if target.is_only_planned => reader.check_plan(&target).await?.map(|()| 0..0),
             Extent::Pages(pages) => Ok(pages.clone()),
             // A file may shrink after the snapshot, but only by pages that hold nothing for it.
             _ => reader.measure(&target).await?.map(|pages| 0..pages),

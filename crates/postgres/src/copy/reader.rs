@@ -32,7 +32,9 @@ use tokio::time::Instant;
 use super::as_owner::{self, Owner};
 use super::lookout::Lookout;
 use super::planned_code::PlannedCode;
-use super::{Copied, Failure, Mark, RUNS_QUEUED_MAX, Snapshots, Stretch, Target, WIDE_TURN, Work, columns, guard};
+use super::{
+    Copied, Failure, Mark, RUNS_QUEUED_MAX, Snapshots, Stretch, Target, WIDE_TURN, Work, columns, guard, other_scans,
+};
 use crate::catalog::{HANG_UP_IF_SILENT, currency, sql_name};
 use crate::connection::pipeline::Pipeline;
 use crate::connection::{Connection, HANG_UP_IF_UNREAD, Refusal};
@@ -59,7 +61,7 @@ pub(super) const QUERY_CANCELED: &str = "57014";
 /// The server drops a connection's procedures all at once, with a lock on each. It has room for 64 locks a connection.
 const LENDERS_MAX: usize = 32;
 
-/// A statement that limits its time, and a `SELECT`. Either may be empty.
+/// A statement that limits its time, and a `SELECT`, or the block of a target that is only planned. Either may be empty.
 type Query<'a> = (&'a str, &'a str);
 
 pub(super) struct Reader<'a> {
@@ -193,6 +195,20 @@ impl<'a> Reader<'a> {
     pub async fn measure(&mut self, target: &Target) -> Result<Result<u64, Failure>> {
         let answer = self.ask(target, ("", "")).await?;
         Ok(answer.map(|answer| answer.file_bytes.unwrap_or(0) / self.begun.page_bytes))
+    }
+
+    /// Fails if the planner has [other scans](other_scans) for the table.
+    pub async fn check_plan(&mut self, target: &Target) -> Result<Result<(), Failure>> {
+        let block = other_scans::block(&target.schema);
+        loop {
+            match self.ask_until_heard(target, ("", &block)).await? {
+                Ok(Answer { count: Some(0), .. }) => return Ok(Ok(())),
+                Ok(Answer { count: Some(_), .. }) => return Ok(Err(Failure::Unfit(other_scans::obstacle()))),
+                // An index was locked, and the lookout decides for how long to try.
+                Ok(_) => {}
+                Err(failure) => return Ok(Err(failure)),
+            }
+        }
     }
 
     /// How many rows the stretch has. Each query takes fewer pages, if the last was too slow.
@@ -369,7 +385,12 @@ impl<'a> Reader<'a> {
         {
             return Ok(Err(Failure::Unfit(obstacle)));
         }
-        let (call, query) = owner.map_or((String::new(), select), |owner| (owner.run(select), as_owner::FETCH));
+        let (call, query) = match (owner, target.is_only_planned) {
+            (Some(owner), true) => (owner.execute(select), other_scans::COUNT),
+            (Some(owner), false) => (owner.run(select), as_owner::FETCH),
+            (None, true) => (select.into(), other_scans::COUNT),
+            (None, false) => (String::new(), select),
+        };
         let (table, guard) = (&target.schema, guard::statement(&target.schema));
         let before = format!(
             "{HANG_UP_IF_UNREAD}; {patience}; {}; {LOCK_TIMEOUT}; {guard}; \

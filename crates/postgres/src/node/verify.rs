@@ -9,9 +9,9 @@
 
 use freshet_net::peer::{Broken, Link, Message};
 use freshet_stream::verify::{add_row, next_message, while_asked};
-use freshet_translate::Catalog;
 use freshet_translate::copies::Extent;
 use freshet_translate::schema::{Attribute, KeyHistory, TableSchema};
+use freshet_translate::{Catalog, Replicated};
 use freshet_types::change::positioned;
 use freshet_types::{Lsn, Table, TableState, Type};
 
@@ -57,7 +57,10 @@ impl Node {
         let with_rows = catalog.tables.values().filter(|it| it.id == table.id && it.schema.can_stream());
         // A doubted key needs no lookups here: if rows share it, the sums differ.
         let undoubted = |schema: &TableSchema| TableSchema { key_history: KeyHistory::default(), ..schema.clone() };
-        let targets = with_rows.clone().map(|it| Target::new(it.id, undoubted(&it.schema), Extent::Table)).collect();
+        let both = |it: &Replicated| {
+            [Target::planned(it.id, undoubted(&it.schema)), Target::new(it.id, undoubted(&it.schema), Extent::Table)]
+        };
+        let targets = with_rows.clone().flat_map(both).collect();
         let share_bytes = self.status.budget.share_bytes;
         let site = Site::new(self.shell.env.clone(), source.clone(), share_bytes, None);
         let mut copier = Copier::at(&site, snapshot, targets, READERS);

@@ -138,7 +138,7 @@ struct Binder<'a> {
     uses_others_rights: Cell<bool>,
     /// Given for a [third plan](crate::third_plan), whose subqueries it runs.
     runner: Option<Runner>,
-    /// Whether a third plan would run some subquery for each row.
+    /// Whether a third plan would run some subquery for each row, or have one guard a condition.
     has_third_plan: bool,
     copying: Copying,
     /// Whether the query has been found too large without that.

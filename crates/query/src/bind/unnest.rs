@@ -128,7 +128,14 @@ impl Binder<'_> {
     fn filter(&mut self, rows: LogicalPlan, predicate: Expr) -> SqlResult<LogicalPlan> {
         let columns = rows.schema().columns().into_iter().map(Expr::Column);
         let conditions = split_conjunction_owned(predicate);
-        let conditions = if are_groups(&rows) { guarded_by_subqueries(conditions) } else { conditions };
+        let conditions = if are_groups(&rows) {
+            guarded_by_subqueries(conditions, |_, _| true)
+        } else {
+            // A guard hides its condition from the scan, so it waits for a plan that has failed without.
+            let guarded = guarded_by_subqueries(conditions.clone(), |guard, it| are_of_one_table(&rows, [guard, it]));
+            self.has_third_plan |= guarded != conditions;
+            if self.runner.is_some() { guarded } else { conditions }
+        };
         let (nested, plain): (Vec<_>, _) = conditions.into_iter().partition(has_subquery);
         let (mut outer, mut rest) = (Outer::new(self.share_outer(filtered(rows, plain)?)?), Vec::new());
         for condition in nested.into_iter().map(without_unknown) {
@@ -400,8 +407,8 @@ fn are_groups(rows: &LogicalPlan) -> bool {
 }
 
 /// Has each plain condition that can fail asked only where an earlier one holds whose subqueries stand alone. PostgreSQL takes
-/// such a subquery for a constant. Elsewhere than above groups, this would hide conditions from scans and joins.
-fn guarded_by_subqueries(conditions: Vec<Expr>) -> Vec<Expr> {
+/// such a subquery for a constant. `may_guard` is given a guard and a condition.
+fn guarded_by_subqueries(conditions: Vec<Expr>, may_guard: impl Fn(&Expr, &Expr) -> bool) -> Vec<Expr> {
     let needs_join = |node: &Expr| {
         Ok(matches!(node, Expr::Exists(_) | Expr::SetComparison(_))
             || matches!(node, Expr::ScalarSubquery(_)) && !columns_used(node).is_empty())
@@ -409,7 +416,8 @@ fn guarded_by_subqueries(conditions: Vec<Expr>) -> Vec<Expr> {
     let mut guards = Guards::default();
     let guarded = |condition: Expr| {
         if !has_subquery(&condition) {
-            return if can_fail(&condition) { guards.around(condition) } else { condition };
+            let own = guards.exprs().iter().filter(|guard| can_fail(&condition) && may_guard(guard, &condition));
+            return own.cloned().fold(Guards::default(), Guards::and).around(condition);
         }
         if matches!(condition.exists(needs_join), Ok(false))
             && !has_varying_argument(&condition)
@@ -420,6 +428,17 @@ fn guarded_by_subqueries(conditions: Vec<Expr>) -> Vec<Expr> {
         condition
     };
     conditions.into_iter().map(guarded).collect()
+}
+
+/// Whether one table beneath `rows` has all the columns of these conditions, so that neither can be a join's key. Only
+/// there does PostgreSQL too ask them in order.
+fn are_of_one_table(rows: &LogicalPlan, conditions: [&Expr; 2]) -> bool {
+    let columns = Vec::from_iter(conditions.into_iter().flat_map(Expr::column_refs));
+    let has_all_alone = |node: &LogicalPlan| {
+        let has_join = || count_nodes(node, |it| matches!(it, LogicalPlan::Join(_))) > 0;
+        columns.iter().all(|id| node.schema().has_column(id)) && !has_join()
+    };
+    count_nodes(rows, has_all_alone) > 0
 }
 
 /// Whether `plan` may run as a query of its own: it shares no rows with the one around it, and equal values give equal results.

@@ -73,6 +73,25 @@ impl Postgres {
         lacks(&format!("the extension {extension}"))
     }
 
+    /// The server that `make test` installs for extensions, for which [a library can be built](Postgres::build_library).
+    pub async fn start_with_headers(settings: &[&str]) -> Postgres {
+        let programs =
+            fetched("extensions/bin").into_iter().find(|it| it.join("../include/server/postgres.h").exists());
+        Postgres::start_from(programs.unwrap_or_else(|| lacks("PostgreSQL's headers")), settings).await
+    }
+
+    /// Compiles C against this server's headers. Returns the library's path.
+    pub fn build_library(&self, source: &str) -> PathBuf {
+        let (file, library) = (self.data.join("library.c"), self.data.join("library.so"));
+        fs::write(&file, source).unwrap();
+        // The server may have been built against a C library that still had this header.
+        fs::write(self.data.join("xlocale.h"), "#include <locale.h>").unwrap();
+        let places = [self.programs.join("../include"), self.programs.join("../include/server"), self.data.clone()];
+        let headers = places.map(|place| format!("-I{}", place.display()));
+        output_of(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(file).args(headers));
+        library
+    }
+
     async fn start_from(programs: PathBuf, settings: &[&str]) -> Postgres {
         let (directory, ports) = (TempDir::with_prefix("freshet-postgres-").unwrap(), Ports::claim());
         let data = directory.path().join("data");

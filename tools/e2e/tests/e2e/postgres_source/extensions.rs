@@ -3,7 +3,7 @@
 
 use super::promises::{PGOUTPUT, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio};
-use crate::harness::{assert_mentions, reads_wal, rows_or_refusal};
+use crate::harness::{Shows, assert_mentions, expect_failure, reads_wal, rows_or_refusal};
 
 const OLD_TIMESCALEDB: &str = "INSERT INTO pg_extension VALUES (99998, 'timescaledb', 10, 2200, false, '2');";
 const SETTINGS: &str = "CREATE SCHEMA _timescaledb_catalog;
@@ -113,4 +113,22 @@ async fn beside_timescaledb_a_new_table_is_published_only_from_its_first_row() {
     assert_eq!(trio.run("SELECT count(*) FROM pg_publication_rel WHERE prrelid = 'readings'::regclass").await, ["0"]);
     trio.run("INSERT INTO readings VALUES (1)").await;
     wait_for_answer(&trio.replica, "TABLE readings", "1").await;
+}
+
+/// TimescaleDB asks `GetRelationPublications`, which sees what its own transaction has done.
+#[tokio::test]
+async fn a_published_table_can_become_a_hypertable() {
+    let create = "CREATE FUNCTION create_hypertable(it regclass) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+        IF EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = it) THEN RAISE 'it is part of a publication'; END IF;
+    END $$;";
+    let trio = Trio::start_with(&format!("{USERS} {OLD_TIMESCALEDB} {SETTINGS} {create}"), &PGOUTPUT).await;
+    trio.assert_returns("users").await;
+    let outcome = rows_or_refusal(&trio.postgres.connect().await, "SELECT create_hypertable('users')").await;
+    let shows = Shows::Saying("part of a publication");
+    expect_failure("create-hypertable-fails-on-the-source", shows, async { drop(outcome.unwrap()) }).await;
+
+    let publication = trio.publication().await;
+    trio.run(&format!("ALTER PUBLICATION \"{publication}\" DROP TABLE users; SELECT create_hypertable('users')")).await;
+    trio.run("INSERT INTO users VALUES (2)").await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM users", "2").await;
 }

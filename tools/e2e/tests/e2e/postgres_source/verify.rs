@@ -5,10 +5,11 @@ use std::cell::Cell;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+use super::promises::follow;
 use super::{ORDERS, Trio, many_orders, source_with};
 use crate::cluster::Site;
 use crate::harness::link::{Link, State};
-use crate::harness::{assert_mentions, output_of, sql, wait_for};
+use crate::harness::{Postgres, assert_mentions, output_of, sql, wait_for};
 use crate::verify::verify_nodes;
 
 async fn verify(trio: &Trio, flags: &[&str]) -> (bool, String) {
@@ -129,4 +130,49 @@ async fn a_local_cluster_is_verified_while_its_spare_decoder_is_down() {
     let pid = site.nodes().iter().find(|node| node["name"] == spare).unwrap()["pid"].as_i64().unwrap();
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
     assert_mentions(&output_of(&mut site.freshet("verify")), &["r1 agrees"]);
+}
+
+/// An extension that has each plain query of `orders` read `archive`. Like TimescaleDB, it leaves one with `ONLY` alone.
+const PLANNER_HOOK: &str = r#"
+    #include "postgres.h"
+    #include "catalog/namespace.h"
+    #include "fmgr.h"
+    #include "optimizer/planner.h"
+    #include "parser/parse_relation.h"
+    #include "storage/lmgr.h"
+    #include "utils/lsyscache.h"
+
+    PG_MODULE_MAGIC;
+
+    static PlannedStmt *plan(Query *query, const char *text, int options, ParamListInfo parameters) {
+        RangeTblEntry *from = list_length(query->rtable) == 1 ? linitial(query->rtable) : NULL;
+        if (from && from->rtekind == RTE_RELATION && from->inh && strcmp(get_rel_name(from->relid), "orders") == 0) {
+            Oid archive = get_relname_relid("archive", get_rel_namespace(from->relid));
+            LockRelationOid(archive, AccessShareLock);
+            getRTEPermissionInfo(query->rteperminfos, from)->relid = archive;
+            from->relid = archive;
+        }
+        return standard_planner(query, text, options, parameters);
+    }
+
+    void _PG_init(void) { planner_hook = plan; }"#;
+
+#[tokio::test]
+async fn a_table_whose_rows_an_unknown_extension_keeps_is_not_found_to_agree() {
+    let postgres = Postgres::start_with_headers(&["wal_level=logical"]).await;
+    let library = postgres.build_library(PLANNER_HOOK);
+    let schema = format!(
+        "{ORDERS} CREATE TABLE archive (LIKE orders INCLUDING ALL); INSERT INTO archive VALUES (1);
+         CREATE ROLE app; CREATE TABLE owned (id int PRIMARY KEY); CREATE INDEX ON owned ((-id));
+         ALTER TABLE owned OWNER TO app; GRANT CREATE ON SCHEMA public TO app;
+         ALTER DATABASE postgres SET session_preload_libraries = '{}'",
+        library.display()
+    );
+    sql(&postgres.connect().await, &schema).await;
+    let trio = follow(postgres, &[]).await;
+    assert_eq!((trio.run("SELECT id FROM orders").await.len(), trio.read("SELECT id FROM orders").await.len()), (1, 0));
+    let (agree, report) = verify(&trio, &[]).await;
+    let skipped = Vec::from_iter(report.lines().filter_map(|line| Some(line.split_once(" was skipped")?.0)));
+    assert_eq!((agree, skipped), (false, vec!["orders"]), "{report}");
+    assert_mentions(&report, &["other than its own pages"]);
 }

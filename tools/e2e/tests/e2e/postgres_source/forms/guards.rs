@@ -42,8 +42,21 @@ async fn one_readers_condition_does_not_narrow_a_with_query_for_another() {
 
 #[tokio::test]
 async fn a_guard_in_where_may_compare_with_a_subquery() {
-    let queries = ["SELECT bit_or(id) FROM posts WHERE id > (SELECT 1) AND 10 / (id - 1) > 1"];
-    let answers = Answers::to_each(&Trio::start(DOCUMENTS).await, &queries).await;
+    let guarded = "p.id > (SELECT min(id) FROM posts) AND 10 / (p.id - 1) > 1";
+    let queries = [
+        &*format!("SELECT bit_or(id) FROM posts p WHERE {guarded}"),
+        &format!("SELECT bit_or(q.id) FROM posts p, posts q WHERE q.id = p.id + 1 AND {guarded}"),
+        &format!("SELECT bit_or(q.id) FROM posts p JOIN posts q ON q.id = p.id + 1 AND {guarded}"),
+    ];
+    assert_all_right(DOCUMENTS, &queries).await;
+}
+
+#[tokio::test]
+async fn so_may_one_in_a_function() {
+    let function = "CREATE FUNCTION guarded() RETURNS int LANGUAGE plpgsql STABLE AS
+        'BEGIN RETURN (SELECT bit_or(id) FROM posts WHERE id > (SELECT 1) AND 10 / (id - 1) > 1); END'";
+    let answers =
+        Answers::to_each(&Trio::start(&format!("{DOCUMENTS}; {function}")).await, &["SELECT guarded()"]).await;
     expect_failure("guard-with-a-subquery-is-asked-last", Shows::Saying("22012"), async { assert_right(&answers) })
         .await;
 }
