@@ -93,6 +93,8 @@ Nothing was measured at 5,000 or 50,000 tables.
 
 ## What is left
 
+This is as it stood then. [540](540-patches-of-the-mirror.md) and [541](541-what-a-fault-still-waited-for.md) go on from it.
+
 - **Run all tests.** None has been since the mends of keys, names and failovers were merged. Begin with `wal`, `repeated_keys`,
   `lasting_exclusions`, `standbys` and `lost_in_failovers`. The second to fifth faults above have no test of their own.
 - A failover with a silent primary misses its 2.5 s. Counting `FIRST_PATIENCE` from the session's start would give about 2.2 s.

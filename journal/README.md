@@ -278,6 +278,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [473](473-rights-of-any-size.md) Rights of any size
 - [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
+- [540](540-patches-of-the-mirror.md) The mirror gets patches, and resumes
+- [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
 
 ## Security
 

@@ -1,5 +1,5 @@
-//! Gives the crate a digest of its own sources. Releases share a version, yet any of them may judge tables
-//! by other rules, and must then not go on from another's checkpoint of the catalog.
+//! Gives this crate, and `postgres`, a digest of its own sources. Releases share a version, yet any of them may judge
+//! or mirror tables by other rules, and must then not go on from another's checkpoint of the catalog.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;

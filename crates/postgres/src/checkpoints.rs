@@ -32,6 +32,9 @@ use crate::{Interruption, Result};
 /// In a decoder's data directory.
 pub(crate) const DIRECTORY: &str = "catalog-checkpoint";
 const HEAD_FILE: &str = "head";
+/// The first byte of the pieces that have the [saved mirror](crate::catalog::mirror::SavedMirror). They come last.
+const OF_MIRROR: u8 = u8::MAX;
+const MIRROR_PIECE_BYTES: usize = 1 << 20;
 
 /// The hash of a piece's bytes, in hexadecimal.
 pub(crate) type PieceName = String;
@@ -90,10 +93,12 @@ impl Checkpoints {
     }
 
     /// Makes this the latest checkpoint, durably. The stream must have [passed](Checkpoints::await_stream) it.
-    pub fn save(&self, env: &Env, checkpoint: &CatalogCheckpoint) -> Result<()> {
+    pub fn save(&self, env: &Env, checkpoint: &CatalogCheckpoint, mirror: &[u8]) -> Result<()> {
         let (_turn, held, mut pieces) = (self.turn.lock(), self.held(), Vec::new());
+        let mut put = |bytes: Vec<u8>| self.write_piece(env, bytes.into(), &held).map(|name| pieces.push(name));
         let saved = checkpoint
-            .write(|bytes| self.write_piece(env, bytes.into(), &held).map(|name| pieces.push(name)))
+            .write(&mut put)
+            .and_then(|()| mirror.chunks(MIRROR_PIECE_BYTES).try_for_each(|bytes| put([&[OF_MIRROR], bytes].concat())))
             .and_then(|()| self.write_head(env, Head { place: checkpoint.place.clone(), pieces }));
         self.remove_unlisted(env);
         saved
@@ -128,6 +133,14 @@ impl Checkpoints {
         self.latest().map(|head| read(&head)).transpose().inspect_err(|_| {
             self.latest.send_replace(None);
             self.remove_unlisted(env);
+        })
+    }
+
+    /// Reads the pieces of a checkpoint's catalog. Those of its mirror are added to `mirror` on the way.
+    pub fn read_pieces(&self, env: &Env, head: &Head, mirror: &mut Vec<u8>) -> impl Iterator<Item = Result<Bytes>> {
+        head.pieces.iter().map(move |name| self.read_piece(env, name)).filter(move |piece| {
+            let of_mirror = piece.as_ref().ok().and_then(|piece| piece.strip_prefix(&[OF_MIRROR]));
+            of_mirror.map(|bytes| mirror.extend_from_slice(bytes)).is_none()
         })
     }
 

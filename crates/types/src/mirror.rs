@@ -6,8 +6,19 @@
 //!
 //! The mirror is read beside the stream, and no commit waits for it. Instead the stream marks each change of its tables
 //! and views. Until an index covers the last mark, the mirror is older than the tables, and its readers wait.
+//!
+//! A row may end with one more value than its relation has columns: the oid of the object that *owns* it. When a few
+//! objects change, only their rows are sent again, as a numbered *patch*. The rows that any other pages have of those
+//! objects then count for nothing.
+//!
+//! ```text
+//! pg_attribute   pages of no patch: rows of 16400, 16410, 16420     patch 7: rows of 16410
+//! patched        16410 → 7, 16420 → 7                               so 16410 has been altered, and 16420 dropped
+//! ```
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat_n;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +39,8 @@ pub const ROUTINES: &str = "routines";
 
 /// A page's digest.
 pub type PageId = u64;
+/// Tells one patch from the others of a mirror.
+pub type PatchNumber = u32;
 
 /// The index of one reading of the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +51,9 @@ pub struct Mirror {
     pub has_gaps: bool,
     /// By schema and name, with a dot between.
     pub relations: BTreeMap<String, MirroredRelation>,
+    /// By oid, the objects whose rows are those of a patch.
+    #[serde(default)]
+    pub patched: Arc<BTreeMap<u32, PatchNumber>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +61,12 @@ pub struct MirroredRelation {
     pub oid: u32,
     pub columns: Vec<MirroredColumn>,
     pub pages: Vec<PageId>,
+    /// The patches that the last of those pages belong to, in order, each with its count of them.
+    #[serde(default)]
+    pub patches: Vec<(PatchNumber, usize)>,
+    /// That of its [`Mirror`], once it has been [read](Mirror::read).
+    #[serde(skip)]
+    pub patched: Arc<BTreeMap<u32, PatchNumber>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +81,10 @@ impl Mirror {
     pub const TABLE: TableId = TableId::MIRROR;
 
     pub fn read(view: &dyn View) -> SqlResult<Option<Mirror>> {
-        let row = view.get(Mirror::TABLE, INDEX_KEY)?;
-        Ok(row.map(|row| Format::MIRROR.decode(&row).ok_or(UNREADABLE)).transpose()?)
+        let Some(row) = view.get(Mirror::TABLE, INDEX_KEY)? else { return Ok(None) };
+        let mut mirror: Mirror = Format::MIRROR.decode(&row).ok_or(UNREADABLE)?;
+        mirror.relations.values_mut().for_each(|relation| relation.patched = mirror.patched.clone());
+        Ok(Some(mirror))
     }
 
     pub fn pages(&self) -> BTreeSet<PageId> {
@@ -128,13 +152,27 @@ impl Mirror {
 }
 
 impl MirroredRelation {
+    /// Hands over each row that no patch has replaced.
     pub fn scan(&self, view: &dyn View, mut take: impl FnMut(&[Option<&str>]) -> SqlResult<()>) -> SqlResult<()> {
-        for id in &self.pages {
+        let of_patches = self.patches.iter().map(|&(_, count)| count).sum();
+        let of_none = repeat_n(None, self.pages.len().checked_sub(of_patches).ok_or(UNREADABLE)?);
+        let patches = of_none.chain(self.patches.iter().flat_map(|&(patch, count)| repeat_n(Some(patch), count)));
+        for (id, patch) in self.pages.iter().zip(patches) {
             let page = view.get(Mirror::TABLE, &page_key(*id))?.ok_or(UNREADABLE)?;
             let mut rest = &page[..];
             while !rest.is_empty() {
                 let (row, after): (Vec<Option<&str>>, _) = postcard::take_from_bytes(rest).map_err(|_| UNREADABLE)?;
-                take(Some(&row).filter(|row| row.len() == self.columns.len()).ok_or(UNREADABLE)?)?;
+                let (values, owner) = row.split_at_checked(self.columns.len()).ok_or(UNREADABLE)?;
+                let is_current = match owner {
+                    [Some(owner)] if !self.patched.is_empty() => {
+                        self.patched.get(&owner.parse().map_err(|_| UNREADABLE)?).copied() == patch
+                    }
+                    [] | [_] => true,
+                    _ => return Err(UNREADABLE.into()),
+                };
+                if is_current {
+                    take(values)?;
+                }
                 rest = after;
             }
         }

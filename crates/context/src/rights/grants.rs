@@ -1,7 +1,7 @@
 //! The roles and the grants on schemas, relations and columns, as one reading of the mirror has them.
 
 use freshet_types::database::View;
-use freshet_types::mirror::{Mirror, PageId};
+use freshet_types::mirror::{Mirror, MirroredRelation};
 use freshet_types::rights::{
     DATABASE_OWNER, MAINTAIN, Membership, READ_ALL_DATA, Relationship, Role, RoleId, Roles, WRITE_ALL_DATA,
 };
@@ -27,7 +27,7 @@ pub struct Grants {
     /// The oids of the views in `pg_catalog`, by name.
     catalog_views: FxHashMap<String, u32>,
     /// Those that this was read from, of each table.
-    pages: Vec<Option<Vec<PageId>>>,
+    sources: Vec<Option<MirroredRelation>>,
 }
 
 struct Owned {
@@ -116,12 +116,12 @@ impl Grants {
                 Ok(())
             },
         )?;
-        Ok(Grants { roles, lacking: reader.lacking, schemas, relations, catalog_views, pages: pages_of(mirror) })
+        Ok(Grants { roles, lacking: reader.lacking, schemas, relations, catalog_views, sources: sources_in(mirror) })
     }
 
     /// Whether reading this mirror would give the same.
     pub fn are_those_of(&self, mirror: &Mirror) -> bool {
-        self.pages == pages_of(mirror)
+        self.sources == sources_in(mirror)
     }
 
     /// The oid of the view of this name in `pg_catalog`.
@@ -158,8 +158,8 @@ impl Grants {
     }
 }
 
-fn pages_of(mirror: &Mirror) -> Vec<Option<Vec<PageId>>> {
-    TABLES.iter().map(|table| Some(mirror.relations.get(&format!("pg_catalog.{table}"))?.pages.clone())).collect()
+fn sources_in(mirror: &Mirror) -> Vec<Option<MirroredRelation>> {
+    TABLES.iter().map(|table| mirror.relations.get(&format!("pg_catalog.{table}")).cloned()).collect()
 }
 
 fn number<T: std::str::FromStr>(text: Option<&str>) -> Result<T, Malformed> {

@@ -162,7 +162,7 @@ pub(crate) async fn all_answer_as_standbys(server: &Server) -> bool {
 }
 
 /// The timeline on which the stream has last followed this host as its primary.
-async fn followed_on(host: &Server, seen: &Seen) -> Option<u32> {
+pub(crate) async fn followed_on(host: &Server, seen: &Seen) -> Option<u32> {
     if seen.followed_servers.lock().is_empty() {
         return None;
     }

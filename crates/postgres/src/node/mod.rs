@@ -45,7 +45,7 @@ use files::{CatalogVersion, Files};
 use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
 use freshet_env::{Env, Listener};
 use freshet_log::names::KeptNames;
-use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
+use freshet_net::peer::{Broken, PING_INTERVAL, PartnerRequest, RETRY_PAUSE, Request, STALE_AFTER};
 use freshet_net::status::{Duty, NodeStatus};
 use freshet_stream::{LatestVouch, role_names};
 use freshet_translate::{Budget, Spill};
@@ -327,14 +327,17 @@ impl Node {
     async fn run(&self, files: &mut Files) -> Result<(), Fault> {
         // The origin of a copy that must be replaced. Either decoder may be the one to do that.
         let (mut condemned, mut measured_at) = (None, Instant::now());
+        let mut has_fallen_silent = false;
         loop {
             self.wait_for_room(files).await;
-            let (partner, began) = (self.ask_partner().await, Instant::now());
+            // To ask it would only add another timeout to the takeover.
+            let partner = if std::mem::take(&mut has_fallen_silent) { None } else { self.ask_partner().await };
+            let began = Instant::now();
             let has_begun = files.is_usable() || files.is_behind_its_catalog();
             match partner {
                 Some(Partner { received: Some(_), .. }) if !has_begun => return Ok(()),
                 Some(Partner { address, is_active, received: Some(end) }) if is_active || !files.is_usable() => {
-                    self.stand_by(files, address, if is_active { Lsn::MAX } else { end }).await?;
+                    has_fallen_silent = self.stand_by(files, address, if is_active { Lsn::MAX } else { end }).await?;
                     measured_at = Instant::now();
                 }
                 _ if files.is_behind_its_catalog() => {
@@ -380,14 +383,23 @@ impl Node {
         }
     }
 
-    /// Follows the partner as far as `end`, or with no end for as long as it is active.
-    async fn stand_by(&self, files: &mut Files, address: String, end: Lsn) -> Result<(), Fault> {
+    /// Follows the partner as far as `end`, or with no end for as long as it is active. Returns whether an active
+    /// partner, whose stream we have, has fallen silent.
+    async fn stand_by(&self, files: &mut Files, address: String, end: Lsn) -> Result<bool, Fault> {
         let (after, began) = (files.stream.tip(), Instant::now());
         self.are_spools_ours.store(false, Relaxed);
         let request = if end == Lsn::MAX { PartnerRequest::Follow { after } } else { PartnerRequest::Fetch { after } };
         (*self.followed.lock(), *self.gate.lock()) = (Some(address.clone()), ReleaseGate::default());
         let fetching_checkpoints = self.fetch_checkpoints(&address, files.stream.database());
+        let (mut synced, mut heard_at) = (self.synced.subscribe(), None);
+        let hearing = async {
+            while synced.changed().await.is_ok() {
+                heard_at = Some(Instant::now());
+            }
+            std::future::pending::<Infallible>().await
+        };
         let ended = tokio::select! {
+            never = hearing => match never {},
             never = self.rehearse(files.stream.database()) => match never {},
             never = self.hear_withdrawals(&address) => match never {},
             ended = self.follow(files, &address, Request::Partner(request), end) => ended,
@@ -395,11 +407,12 @@ impl Node {
         drop(fetching_checkpoints);
         *self.followed.lock() = None;
         if matches!(ended, Err(Broken::TooOld(_))) && files.is_usable() && self.go_on_from_replicas(files).await? {
-            return Ok(());
+            return Ok(false);
         }
+        let is_silent = heard_at.is_some_and(|at| at.elapsed() > STALE_AFTER - PING_INTERVAL);
         self.report_break(&address, ended)?;
         sleep(RETRY_PAUSE.saturating_sub(began.elapsed())).await;
-        Ok(())
+        Ok(is_silent && end == Lsn::MAX && files.is_usable())
     }
 
     /// We follow only a partner that is active or further on. So if it cannot continue our log, ours must go.

@@ -10,6 +10,7 @@ use freshet_types::settings::DatabaseSettings;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::Session;
 use super::copy_meter::CopyMeter;
 use super::feed::Feed;
 use super::proofs::Proofs;
@@ -32,8 +33,9 @@ impl Translation<'_> {
         mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
         let (session, mailbox, passed) = (self.session, self.mailbox, self.translator.log.source_position().passed);
+        let Session { source, status, has_failed_over, .. } = session;
         tokio::select! {
-            never = mailbox.receipts.run(&session.source, &session.status.slot, passed, &mailbox.filled) => match never {},
+            never = mailbox.receipts.run(source, &status.slot, passed, &mailbox.filled, *has_failed_over) => match never {},
             ended = self.follow(feed, arrived, probed, changed_settings, mirrored) => ended,
         }
     }

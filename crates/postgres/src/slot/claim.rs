@@ -8,6 +8,9 @@
 //! The server ends the connection of a silent decoder only while that streams. Until then it cannot even show life, since any
 //! command would end the snapshot that it has exported. So a decoder that has a partner shows life on another connection,
 //! which [says whose it is](stand_for). Whoever is turned away ends a claim whose connections have all been idle for long.
+//!
+//! A decoder that streams may also be paused, or its machine lost. Its partner ends that claim once the source has
+//! missed it too, for half of the server's own timeout. By then the holder itself no longer counts on having the slot.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +27,9 @@ use crate::{Interruption, Result, Source};
 pub(crate) const SILENCE_BEFORE_TAKEOVER: Duration = Duration::from_secs(3);
 /// Before it streams it has this many times as long, since its copy would be lost.
 const PATIENCE_FACTOR: u32 = 2;
+/// Between two tries at a claim that is about to end, and how many there are.
+const FADING_PAUSE: Duration = Duration::from_millis(20);
+const FADING_TRIES_MAX: u32 = 50;
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
 /// By then the server has read all that a dead decoder had sent.
 const LAST_WORDS_WITHIN: Duration = Duration::from_secs(1);
@@ -61,11 +67,17 @@ pub(crate) async fn take(replication: &mut Connection, source: &Source) -> Resul
     let is_free = format!("NOT EXISTS (SELECT {})", from_others(source));
     let key = format!("{} + (random() * 4294967295)::int8", slots_half(source) << 32);
     let lock = format!("SELECT to_json(CASE WHEN {is_free} THEN pg_try_advisory_lock({key}) ELSE false END)");
-    if replication.ask(&lock).await? {
-        match replication.ask(&format!("SELECT to_json(pg_backend_pid()) WHERE {is_free}")).await? {
-            Some(holder) => return Ok(holder),
-            None => drop(replication.execute("SELECT pg_advisory_unlock_all()").await?),
+    for _ in 0..FADING_TRIES_MAX {
+        if replication.ask(&lock).await? {
+            match replication.ask(&format!("SELECT to_json(pg_backend_pid()) WHERE {is_free}")).await? {
+                Some(holder) => return Ok(holder),
+                None => drop(replication.execute("SELECT pg_advisory_unlock_all()").await?),
+            }
         }
+        if !(source.seen.is_partner_silent.load(Relaxed) && end_silent_stream(replication, source).await?) {
+            break;
+        }
+        sleep(FADING_PAUSE).await;
     }
     note_first_copy(replication, source).await?;
     end_if_silent(replication, source).await?;
@@ -114,20 +126,53 @@ pub(crate) async fn show_life(source: &Source, holder: u32) {
     .await;
 }
 
-/// Only the holder's own role can stand for it. The URL's `options` may say how long a silence is too long, as for a sender.
+/// SQL for the server's timeout of a silent sender. The URL's `options` may set it. It is NULL if there is none.
+fn sender_timeout() -> String {
+    format!(
+        "(SELECT interval '1 ms' * CASE source WHEN 'client' THEN nullif(setting::int, 0) ELSE {} END
+          FROM pg_settings WHERE name = 'wal_sender_timeout')",
+        SILENCE_BEFORE_TAKEOVER.as_millis()
+    )
+}
+
+/// SQL for whether the process `pid` [stands for](stand_for) that of `holder`. Only the holder's own role can.
+fn stands_for_holder(source: &Source) -> String {
+    format!(
+        "usesysid = holder.usesysid AND pid IN (
+             SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND granted AND objsubid = 2
+                 AND classid = {} AND objid = holder.pid::oid)",
+        slots_half(source)
+    )
+}
+
+/// Ends the claim of a decoder that streams, if its prober has fallen silent. Returns whether the claim has been
+/// ended, or soon may be. A sender whose socket is full blocks on its last message, until it is signalled again.
+async fn end_silent_stream(sql: &mut Connection, source: &Source) -> Result<bool> {
+    let end = format!(
+        "SELECT CASE WHEN silence > timeout / 2 THEN pg_terminate_backend(holder.pid) ELSE silence > timeout / 4 END
+         FROM (SELECT pid, usesysid {others} AND state <> 'startup') AS holder, {timeout} AS server (timeout), LATERAL (
+             SELECT min(CASE WHEN state LIKE 'idle%' THEN clock_timestamp() - state_change ELSE '0' END)
+             FROM pg_stat_activity WHERE {stands_for_holder}) AS prober (silence)",
+        others = from_others(source),
+        timeout = sender_timeout(),
+        stands_for_holder = stands_for_holder(source),
+    );
+    // We may lack the privilege, if it has another role.
+    Ok(in_time(sql.try_execute(&end)).await?.is_ok_and(|row| row == ["t"]))
+}
+
+/// Ends the claim of a decoder that has yet to stream, if all its connections have long been idle.
 async fn end_if_silent(sql: &mut Connection, source: &Source) -> Result<()> {
     let end = format!(
         "SELECT pg_terminate_backend(holder.pid)
-         FROM (SELECT pid, usesysid {others} AND state = 'startup') AS holder, pg_settings
-         WHERE name = 'wal_sender_timeout' AND (
-             SELECT count(*) > 1 AND bool_and((state LIKE 'idle%' AND clock_timestamp() - state_change > interval '1 ms'
-                 * {PATIENCE_FACTOR} * CASE source WHEN 'client' THEN nullif(setting::int, 0) ELSE {silence} END) IS TRUE)
-             FROM pg_stat_activity WHERE usesysid = holder.usesysid AND (pid = holder.pid OR pid IN (
-                 SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND granted AND objsubid = 2
-                     AND classid = {half} AND objid = holder.pid::oid)))",
+         FROM (SELECT pid, usesysid {others} AND state = 'startup') AS holder
+         WHERE (
+             SELECT count(*) > 1 AND bool_and(
+                 (state LIKE 'idle%' AND clock_timestamp() - state_change > {PATIENCE_FACTOR} * {timeout}) IS TRUE)
+             FROM pg_stat_activity WHERE pid = holder.pid OR {stands_for_holder})",
         others = from_others(source),
-        silence = SILENCE_BEFORE_TAKEOVER.as_millis(),
-        half = slots_half(source),
+        timeout = sender_timeout(),
+        stands_for_holder = stands_for_holder(source),
     );
     // We may lack the privilege, if it has another role.
     in_time(sql.try_execute(&end)).await.map(drop)

@@ -203,10 +203,11 @@ impl<'a> Slot<'a> {
         self.connection.execute(&format!("SELECT pg_drop_replication_slot('{name}')")).await.map(|_| start)
     }
 
-    /// Another connection, for WAL that the slot holds. It begins at the start of the page that `from` is in.
-    pub async fn start_beside(&self, from: Lsn) -> Result<Sender> {
-        in_time(Sender::physical(Connection::for_replication(&self.source.server).await?, "", self.timeline, from))
-            .await
+    /// Opens another connection, for WAL that the slot holds. Once the result is awaited, it begins to send
+    /// at the start of the page that `from` is in.
+    pub async fn open_beside(&self, from: Lsn) -> Result<impl Future<Output = Result<Sender>> + use<>> {
+        let connection = Connection::for_replication(&self.source.server).await?;
+        Ok(in_time(Sender::physical(connection, "", self.timeline, from)))
     }
 
     /// The connection goes on to carry the physical WAL, from the start of the page that `from` is in.

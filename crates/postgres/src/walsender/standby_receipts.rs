@@ -10,6 +10,7 @@
 //! |---|---|
 //! | it has owed something for `--standby-patience` | has answered a question from after that |
 //! | it refuses or drops our connection | says that it has no sender for it |
+//! | it is the primary that a failover has just replaced, and has yet to answer | says the same |
 //!
 //! Progress does not extend the patience, or a job's WAL on a thin link would hold up every later
 //! commit. A standby that is cut off from a living primary may yet be promoted. Only a patience of
@@ -39,6 +40,8 @@ const LAG_NOTABLE: Duration = Duration::from_millis(500);
 const NAMED_FOR: Duration = Duration::from_secs(5);
 /// A session waits this long for a host's first answer.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+/// It waits only this long for a replaced primary to which the new one sends nothing.
+const LOST_PRIMARY_PATIENCE: Duration = Duration::from_millis(100);
 /// Between two questions to a standby that owes something. It grows with the wait.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
@@ -86,19 +89,36 @@ impl StandbyReceipts {
         flushed.min(*granted)
     }
 
+    /// Whether the primary says that it sends nothing to the standby with this `slot`. Without one, an
+    /// ordinary user cannot tell whose a sender is, but can see that they are too few.
+    async fn lacks_a_sender(&self, source: &Source, kept: &mut Option<Connection>, slot: &str) -> Result<bool> {
+        let awaited = self.received.lock().iter().flatten().count();
+        let query = format!(
+            "SELECT to_json(NOT pg_is_in_recovery() AND coalesce(
+                 (SELECT NOT active FROM pg_replication_slots WHERE slot_name = {}),
+                 (SELECT count(*) FROM pg_stat_replication WHERE application_name <> 'freshet') < {awaited}))",
+            escape_literal(slot)
+        );
+        ask_through(kept, &source.server, &query).await
+    }
+
     /// Keeps asking the hosts beside the source's. From this call on, the stream stays at what it
     /// has `passed` until they have answered. `moved` is notified whenever more may be granted.
+    /// `has_failed_over` says that the last session read an earlier timeline.
     pub fn run(
         &self,
         source: &Source,
         slot: &SlotStatus,
         passed: Lsn,
         moved: &Notify,
+        has_failed_over: bool,
     ) -> impl Future<Output = Infallible> {
         let hosts = hosts::others(&source.server);
         (*self.received.lock(), *self.granted.lock()) = (vec![Some(passed); hosts.len()], passed);
         async move {
-            let watch = |(place, host)| Watch { receipts: self, source, slot, moved, host, place, sql: None }.run();
+            let watch = |(place, host)| {
+                Watch { receipts: self, source, slot, moved, host, place, sql: None }.run(has_failed_over)
+            };
             join_all(hosts.into_iter().enumerate().map(watch)).await;
             std::future::pending().await
         }
@@ -128,13 +148,13 @@ struct Watch<'a> {
 }
 
 impl Watch<'_> {
-    async fn run(mut self) -> Infallible {
+    async fn run(mut self, has_failed_over: bool) -> Infallible {
         const RISK: &str = "a failover to it would lose some that replicas show";
         let (receipts, patience) = (self.receipts, self.source.standby_patience);
         // The places that the stream has lately wanted to pass. A standby that has reached one is
         // awaited. They last for less than the patience, so that it then stays awaited.
         let mut recent = VecDeque::from([(*receipts.granted.lock(), Instant::now())]);
-        let mut answer = timeout(FIRST_PATIENCE, self.ask()).await.ok().and_then(Result::ok);
+        let mut answer = self.first_answer(has_failed_over).await;
         let mut is_first = true;
         loop {
             recent.retain(|&(_, at)| patience.is_some_and(|patience| at.elapsed() < patience.mul_f32(0.9)));
@@ -161,6 +181,24 @@ impl Watch<'_> {
             recent.push_back((wanted.max(*receipts.granted.lock()), Instant::now()));
             sleep(IDLE_PAUSE).await;
             (answer, is_first) = (self.ask().await.ok(), false);
+        }
+    }
+
+    /// `None` if the host is silent. After a failover the old primary mostly is, and is not worth the whole patience.
+    async fn first_answer(&mut self, has_failed_over: bool) -> Option<Option<Receipt>> {
+        let (source, receipts, host) = (self.source, self.receipts, self.host.clone());
+        let is_lost_primary = async {
+            sleep(LOST_PRIMARY_PATIENCE).await;
+            let latest = source.seen.note_timeline(None);
+            has_failed_over
+                && source.standby_patience.is_some()
+                && hosts::followed_on(&host, &source.seen).await.is_some_and(|timeline| timeline < latest)
+                && receipts.lacks_a_sender(source, &mut None, "").await.unwrap_or(false)
+        };
+        tokio::select! {
+            biased;
+            answer = timeout(FIRST_PATIENCE, self.ask()) => answer.ok()?.ok(),
+            true = is_lost_primary => None,
         }
     }
 
@@ -214,7 +252,11 @@ impl Watch<'_> {
                 Ok(Some(receipt)) if receipt.received > last.received => return Some(receipt),
                 Err(_)
                     if self.source.standby_patience.is_some()
-                        && self.has_no_sender(&mut primary, &last.slot).await.unwrap_or(false) =>
+                        && self
+                            .receipts
+                            .lacks_a_sender(self.source, &mut primary, &last.slot)
+                            .await
+                            .unwrap_or(false) =>
                 {
                     return None;
                 }
@@ -222,19 +264,6 @@ impl Watch<'_> {
             }
             sleep(pause_since(began)).await;
         }
-    }
-
-    /// Whether the primary says that it sends this standby nothing. Without a slot, an ordinary
-    /// user cannot tell whose a sender is, but can see that they are too few.
-    async fn has_no_sender(&self, kept: &mut Option<Connection>, slot: &str) -> Result<bool> {
-        let awaited = self.receipts.received.lock().iter().flatten().count();
-        let query = format!(
-            "SELECT to_json(NOT pg_is_in_recovery() AND coalesce(
-                 (SELECT NOT active FROM pg_replication_slots WHERE slot_name = {}),
-                 (SELECT count(*) FROM pg_stat_replication WHERE application_name <> 'freshet') < {awaited}))",
-            escape_literal(slot)
-        );
-        ask_through(kept, &self.source.server, &query).await
     }
 
     /// `None` unless the host is a standby.

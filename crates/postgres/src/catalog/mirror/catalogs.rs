@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use freshet_translate::pgoutput::Oid;
 use freshet_types::mirror::MirroredRelation;
 use postgres_protocol::escape::escape_identifier;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::withheld::Withheld;
 use crate::connection::array;
@@ -47,24 +47,40 @@ const OWNER_COLUMNS: [&str; 22] = [
 ];
 
 /// The objects from one oid to another, both included.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct OidRange {
     pub low: Oid,
     pub high: Oid,
 }
 
-impl OidRange {
+/// The objects that are read together.
+#[derive(Clone, Copy)]
+pub(super) enum Objects<'a> {
+    Within(OidRange),
+    /// None of them is built in.
+    Listed(&'a [Oid]),
+}
+
+impl Objects<'_> {
     /// SQL to follow an oid.
     pub fn condition(self) -> String {
-        format!("BETWEEN '{}' AND '{}'", self.low, self.high)
+        match self {
+            Objects::Within(OidRange { low, high }) => format!("BETWEEN '{low}' AND '{high}'"),
+            Objects::Listed(oids) => format!("= ANY ({}::oid[])", array(oids)),
+        }
+    }
+
+    /// Whether they are those that `initdb` has made.
+    pub fn are_built_in(self) -> bool {
+        matches!(self, Objects::Within(OidRange { low: 0, .. }))
     }
 }
 
 /// By name.
-#[derive(Default, PartialEq, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Catalogs(BTreeMap<String, SystemRelation>);
 
-#[derive(PartialEq, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct SystemRelation {
     /// We may read the `xmin` of its rows. Otherwise the rows themselves make its digest.
     has_versions: bool,
@@ -80,8 +96,8 @@ impl SystemRelation {
 
     /// SQL for whether a row belongs to no temporary relation or type. Those come and go with the source's
     /// sessions, and their definitions are not read, so replicas get none of their rows.
-    fn is_lasting(&self, name: &str, range: OidRange) -> String {
-        let (owner, condition) = (self.owner(), range.condition());
+    fn is_lasting(&self, name: &str, objects: Objects) -> String {
+        let (owner, condition) = (self.owner(), objects.condition());
         match name {
             "pg_type" => "NOT pg_is_other_temp_schema(typnamespace)".into(),
             _ if ["pg_class", "pg_rewrite"].contains(&name) || owner.ends_with("relid::oid") => {
@@ -125,12 +141,13 @@ impl Catalogs {
              SELECT json_build_array(ARRAY(
                  SELECT json_build_array(owner::int8, hashint8({DIGEST})) FROM versions GROUP BY owner ORDER BY owner
              ), ARRAY(SELECT DISTINCT catalog FROM versions))",
-            self.versions(columns, |relation| self.is_within(relation, range))
+            self.versions(columns, |relation| self.is_among(relation, Objects::Within(range)))
         )
     }
 
-    /// For each of the catalogs at these places: its name as replicas know it, and a query for its rows in a range.
-    pub fn rows_within(&self, places: &[u8], range: OidRange, withheld: &Withheld) -> Vec<(String, String)> {
+    /// For each of the catalogs at these places: its name as replicas know it, and a query for these objects' rows,
+    /// each followed by its owner.
+    pub fn rows_of_objects(&self, places: &[u8], objects: Objects, withheld: &Withheld) -> Vec<(String, String)> {
         let listed = self.0.keys().zip(0..).filter(|(_, place)| places.contains(place));
         let listed: Vec<_> = listed.map(|(name, _)| name.as_str()).collect();
         // A table may have only the system's columns, which are in no digest.
@@ -140,11 +157,11 @@ impl Catalogs {
         };
         let wanted = self.0.iter().filter(|(name, _)| listed.contains(&name.as_str()) || is_implied(name.as_str()));
         wanted
-            .map(|(name, relation)| (format!("pg_catalog.{name}"), self.rows_of(name, relation, range, withheld)))
+            .map(|(name, relation)| (format!("pg_catalog.{name}"), self.rows_of(name, relation, objects, withheld)))
             .collect()
     }
 
-    fn rows_of(&self, name: &str, relation: &SystemRelation, range: OidRange, withheld: &Withheld) -> String {
+    fn rows_of(&self, name: &str, relation: &SystemRelation, objects: Objects, withheld: &Withheld) -> String {
         let columns = relation.mirrored.columns.iter().map(|column| match column.type_oid {
             _ if column.is_withheld => "NULL".to_owned(),
             _ if column.name == "attmissingval" => {
@@ -156,16 +173,17 @@ impl Catalogs {
         // Of a table that is withheld altogether, replicas need know only whether it is empty.
         let limit = if relation.mirrored.columns.iter().all(|column| column.is_withheld) { "1" } else { "ALL" };
         let readable = if name == "pg_authid" { "pg_roles" } else { name };
-        let (columns, condition) = (columns.collect::<Vec<_>>().join(", "), self.is_within(relation, range));
-        let is_lasting = relation.is_lasting(name, range);
+        let (columns, condition) =
+            (Vec::from_iter(columns.chain([relation.owner()])).join(", "), self.is_among(relation, objects));
+        let is_lasting = relation.is_lasting(name, objects);
         let is_withheld = if name == "pg_attrdef" { withheld.default_of_column() } else { "false".into() };
         format!(
             "SELECT {columns} FROM {readable} WHERE {condition} AND {is_lasting} AND NOT {is_withheld} LIMIT {limit}"
         )
     }
 
-    fn is_within(&self, relation: &SystemRelation, range: OidRange) -> String {
-        let (owner, condition) = (relation.owner(), range.condition());
+    fn is_among(&self, relation: &SystemRelation, objects: Objects) -> String {
+        let (owner, condition) = (relation.owner(), objects.condition());
         match owner.as_str() {
             // The index of pg_depend begins with the object's catalog, so each of those is searched in turn.
             "objid::oid" => format!(

@@ -1,15 +1,18 @@
 //! Reads the source's catalog for the [`Mirror`], beside the stream: at once when the poller has seen a change, and
 //! otherwise when a digest of all the catalog's rows has changed. Only the [shards](shards) that a change bears on are read.
 //!
-//! It must not harm the source. It rests for longer than it reads, so a large catalog makes the mirror late and takes no
+//! It must not harm the source. It rests for as long as it reads, so a large catalog makes the mirror late and takes no
 //! more of a core.
 //!
 //! A row that cannot be carried costs its own relation or definition, and never a copy. A reading that fails costs only the
 //! mirror. Either is [told of](MirrorTrouble). Each reading asks anew what every user may read.
 
 mod catalogs;
+mod content;
 mod pages;
+mod patches;
 mod reading;
+mod saved;
 mod sequences;
 mod shards;
 mod trouble;
@@ -20,6 +23,7 @@ use std::convert::Infallible;
 use std::mem::replace;
 use std::time::Duration;
 
+use freshet_env::Env;
 use freshet_translate::{Budget, Catalog};
 use freshet_types::Lsn;
 use freshet_types::mirror::{Mirror, PageId};
@@ -28,6 +32,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, info};
 
 use self::pages::Pages;
+pub(crate) use self::saved::SavedMirror;
 use self::sequences::SequenceWatch;
 use self::shards::Shards;
 pub(crate) use self::trouble::MirrorTrouble;
@@ -36,8 +41,7 @@ use crate::connection::{Connection, in_time};
 use crate::history::replay;
 use crate::{Interruption, Result, Source};
 
-/// A reading is followed by a rest this many times as long, and by the longer one unless replicas are waiting.
-const REST_FACTOR: u32 = 2;
+/// A reading is followed by a rest as long as itself, or this many times as long unless replicas are waiting.
 const IDLE_REST_FACTOR: u32 = 15;
 /// Only the first reading of a large catalog, or one after a change of much of it, would earn a longer rest.
 const REST_MAX: Duration = Duration::from_secs(3);
@@ -46,8 +50,11 @@ const DIGEST_PAUSE_FACTOR: u32 = 40;
 const DIGEST_PAUSE_MIN: Duration = Duration::from_secs(1);
 const DIGEST_PAUSE_MAX: Duration = Duration::from_secs(30);
 /// After a reading that was cut short.
+const RETRY_PAUSE_FACTOR: u32 = 2;
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The shards are [saved](saved) no more often than this.
+const SAVE_PERIOD: Duration = Duration::from_secs(2);
 const BATCHES_QUEUED_MAX: usize = 8;
 /// Beside those, when it is time to ask for more.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
@@ -74,6 +81,7 @@ pub(crate) struct MirrorIndex {
 }
 
 pub(crate) struct MirrorReader<'a> {
+    env: &'a Env,
     source: &'a Source,
     mailbox: &'a Mailbox,
     shards: Shards,
@@ -83,10 +91,12 @@ pub(crate) struct MirrorReader<'a> {
     parts: mpsc::Sender<Mirrored>,
     /// The last reading.
     began: Instant,
+    saved_at: Option<Instant>,
 }
 
 impl<'a> MirrorReader<'a> {
     pub fn new(
+        env: &'a Env,
         source: &'a Source,
         mailbox: &'a Mailbox,
         known: &Catalog,
@@ -96,6 +106,7 @@ impl<'a> MirrorReader<'a> {
         let pages = Pages::beside(known.mirror_pages.clone(), budget.clone());
         (
             MirrorReader {
+                env,
                 source,
                 mailbox,
                 shards: Shards::default(),
@@ -103,6 +114,7 @@ impl<'a> MirrorReader<'a> {
                 sequences: None,
                 parts,
                 began: Instant::now(),
+                saved_at: None,
             },
             receiver,
         )
@@ -110,11 +122,16 @@ impl<'a> MirrorReader<'a> {
 
     /// It comes back by itself from whatever ends its connection. If the source has gone, the others notice.
     pub async fn run(mut self, trouble: &MirrorTrouble) -> Result<Infallible> {
+        let saved = self.mailbox.saved_mirror.lock().clone();
+        if let Some(shards) = saved.and_then(|saved| saved.restore(&mut self.pages, self.env.clock.now())) {
+            info!("the mirror goes on from the checkpoint");
+            self.shards = shards;
+        }
         loop {
             let Err(why) = self.keep_up(trouble).await;
             trouble.note_failure(&why.to_string());
             info!("the catalog will be mirrored again: {why}");
-            let rest = (self.began.elapsed() * REST_FACTOR).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
+            let rest = (self.began.elapsed() * RETRY_PAUSE_FACTOR).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
             tokio::join!(self.send_pages(), sleep(rest)).0?;
         }
     }
@@ -133,6 +150,14 @@ impl<'a> MirrorReader<'a> {
             let _ = self.parts.send(Mirrored::Sequences(changes)).await;
         }
         Ok(())
+    }
+
+    /// Leaves the shards for the next checkpoint. Only a session that reads the WAL has those.
+    fn save_if_due(&mut self, until: Lsn) {
+        if self.source.reads_wal() && self.saved_at.is_none_or(|at| at.elapsed() > SAVE_PERIOD) {
+            let saved = SavedMirror::of(&self.shards, &self.pages, until, self.env.clock.now());
+            (*self.mailbox.saved_mirror.lock(), self.saved_at) = (Some(saved.into()), Some(Instant::now()));
+        }
     }
 
     async fn keep_up(&mut self, trouble: &MirrorTrouble) -> Result<Infallible> {
@@ -154,16 +179,24 @@ impl<'a> MirrorReader<'a> {
             let (took, ended) = (self.began.elapsed(), Instant::now());
             let until = replay::beyond_all_streamed(sql, self.source).await?;
             self.send_pages().await?;
-            debug!(?took, pages = mirror.pages().len(), mirror.has_gaps, "the catalog has been mirrored");
+            debug!(
+                ?took,
+                pages = mirror.pages().len(),
+                patched = mirror.patched.len(),
+                mirror.has_gaps,
+                "the catalog has been mirrored"
+            );
 
             let (has_gaps, (committed, is_committed)) = (mirror.has_gaps, oneshot::channel());
             let has_sequences = mirror.relations.get("pg_catalog.pg_sequence").is_some_and(|it| !it.pages.is_empty());
             self.sequences = has_sequences.then(|| self.sequences.take().unwrap_or_default());
             let stored = replace(&mut self.pages.held, mirror.pages());
             let _ = self.parts.send(Mirrored::Index(MirrorIndex { mirror, stored, after, until, committed })).await;
-            let _ = is_committed.await;
+            if is_committed.await.is_ok() {
+                self.save_if_due(until);
+            }
             self.send_sequences(sql).await?;
-            let rested_at = ended + (took * REST_FACTOR).min(REST_MAX);
+            let rested_at = ended + took.min(REST_MAX);
             self.await_change(sql, took * IDLE_REST_FACTOR, has_gaps).await?;
             sleep_until(rested_at).await;
         }

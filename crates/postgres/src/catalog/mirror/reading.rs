@@ -1,4 +1,4 @@
-//! One reading of the mirror: the shards that have changed, under one snapshot.
+//! One reading of the mirror: the shards and objects that have changed, under one snapshot.
 //!
 //! To print a definition PostgreSQL locks the relation as a reader would, so definitions are asked for a few relations
 //! at a time, with almost no patience, and for a limited time. Those of a locked relation are left out until a later reading.
@@ -17,9 +17,10 @@ use freshet_types::rights::POLICIES_SCHEMA;
 use tokio::time::Instant;
 use tracing::debug;
 
-use super::catalogs::OidRange;
+use super::catalogs::Objects;
+use super::content::{Content, PrintedRoutine, PrintedView};
 use super::pages::Pages;
-use super::shards::{Content, PrintedRoutine, PrintedView, Shards, ask};
+use super::shards::{Shards, ask};
 use super::trouble::Gaps;
 use super::withheld::Withheld;
 use crate::catalog::overrides::VIEWS as VIEW_DIGESTS;
@@ -69,6 +70,12 @@ pub(super) async fn run(
     let mut unchecked_bytes: usize = shards.contents().map(|content| content.unchecked_bytes()).sum();
     shards.is_partly_read = false;
     'reading: loop {
+        let (catalogs, withheld) = (&shards.catalogs, &shards.withheld);
+        let mut read = async |sql: &mut Connection, pages: &mut Pages, objects: Objects<'_>, places: &[u8]| {
+            let (fetch_rows, gaps) = (&mut fetch_rows, Gaps::default());
+            let reading = ShardReading { sql, pages, offer, fetch_rows, objects, withheld, gaps, has_gaps: false };
+            reading.run(catalogs.rows_of_objects(places, objects, withheld)).await
+        };
         for (&range, shard) in &mut shards.by_range {
             let is_due = |content: &Content| content.read_at.elapsed() > AGE_MAX && began.elapsed() < REFRESH_MAX;
             if shard.content.as_ref().is_none_or(is_due) {
@@ -76,11 +83,19 @@ pub(super) async fn run(
                     shards.is_partly_read = true;
                     break 'reading;
                 }
-                let (fetch_rows, gaps, withheld) = (&mut fetch_rows, Gaps::default(), &shards.withheld);
-                let reading = ShardReading { sql, pages, offer, fetch_rows, range, withheld, gaps, has_gaps: false };
-                let content = reading.run(shards.catalogs.rows_within(&shard.catalogs, range, withheld)).await?;
+                let content = read(sql, pages, Objects::Within(range), &shard.catalogs).await?;
                 unchecked_bytes += shard.content.insert(content).unchecked_bytes();
+                shards.patches.forget(range);
             }
+        }
+        while let Some((number, oids)) = shards.patches.next_unread() {
+            if unchecked_bytes > UNCHECKED_BYTES_MAX {
+                shards.is_partly_read = true;
+                break 'reading;
+            }
+            let content = read(sql, pages, Objects::Listed(&oids), &shards.catalogs_of(&oids)).await?;
+            unchecked_bytes += content.unchecked_bytes();
+            shards.patches.fill(number, content);
         }
         if !shards.forget_unheld(&pages.held) {
             break;
@@ -107,7 +122,16 @@ async fn add_views(sql: &mut Connection, content: &mut Content, pages: &mut Page
     for PrintedView { digests, row: [oid, schema, name, options, query, calls] } in &take(&mut content.unchecked_views)
     {
         let digest = digests.as_ref().map(|(digest, _)| digest.to_string());
-        let row = [Some(&**schema), Some(name), digest.as_deref(), Some(options), Some(query), Some(oid), Some(calls)];
+        let row = [
+            Some(&**schema),
+            Some(name),
+            digest.as_deref(),
+            Some(options),
+            Some(query),
+            Some(oid),
+            Some(calls),
+            Some(oid),
+        ];
         let is_steady = digests.as_ref() == after.get(oid);
         if !(is_steady && pages.add(VIEWS, &row)) {
             let why = if is_steady { TOO_LARGE } else { ALTERED };
@@ -131,7 +155,7 @@ async fn add_routines(sql: &mut Connection, content: &mut Content, pages: &mut P
     for PrintedRoutine { digests, oid, name, definition } in take(&mut content.unchecked_routines) {
         let (digest, is_steady) = (digests.0.to_string(), after.get(&oid) == Some(&digests));
         let definition = definition.replacen('{', &format!("{{\"digest\": {digest}, "), 1);
-        if !(is_steady && pages.add(ROUTINES, &[Some(&digest), Some(&definition)])) {
+        if !(is_steady && pages.add(ROUTINES, &[Some(&digest), Some(&definition), Some(&oid)])) {
             content.gaps.add(&format!("the function {name}"), if is_steady { TOO_LARGE } else { ALTERED });
             content.has_gaps = true;
         }
@@ -152,13 +176,14 @@ async fn view_digests(sql: &mut Connection, condition: &str) -> Result<String> {
     sql.of_own_objects(&include_str!("view-names.sql").replace("$DIGESTS", &views)).await
 }
 
+/// The reading of one shard or patch.
 struct ShardReading<'a> {
     sql: &'a mut Connection,
     pages: &'a mut Pages,
     offer: &'a (dyn Fn(&mut Pages) -> Result<()> + Sync),
     /// How many rows to fetch at once of each relation, as its last ones have shown.
     fetch_rows: &'a mut BTreeMap<String, usize>,
-    range: OidRange,
+    objects: Objects<'a>,
     withheld: &'a Withheld,
     gaps: Gaps,
     has_gaps: bool,
@@ -173,12 +198,12 @@ impl ShardReading<'_> {
                 self.pages.give_up(name);
             }
         }
-        if self.range.low == 0 {
+        if self.objects.are_built_in() {
             let keywords = "pg_catalog.pg_get_keywords";
             self.pages.declare(keywords, &["word", "catcode", "barelabel", "catdesc", "baredesc"]);
             self.read("keywords", "SELECT * FROM pg_get_keywords()", |pages, row| pages.add(keywords, row)).await?;
         }
-        let in_shard = self.range.condition();
+        let in_shard = self.objects.condition();
         let answers = include_str!("answers.sql").replace("$IN_SHARD", &in_shard);
         self.has_gaps |= !self.read("the names of some objects", &answers, add_answer).await?;
 
@@ -215,7 +240,7 @@ impl ShardReading<'_> {
 
     /// The definitions of the shard's functions. One that cannot be printed costs no other.
     async fn read_routines(&mut self) -> Result<Vec<PrintedRoutine>> {
-        let digests = routine_digests(self.sql, &self.range.condition()).await?;
+        let digests = routine_digests(self.sql, &self.objects.condition()).await?;
         let before: ViewDigests = ask(self.sql, &digests).await?;
         let (oids, mut printed) = (Vec::from_iter(before.keys()), Vec::new());
         let query = routines::with_types(include_str!("routine-definitions.sql")) + ";\nROLLBACK TO clean";
@@ -264,7 +289,7 @@ impl ShardReading<'_> {
         let queries =
             concat!(include_str!("view-texts.sql"), ";\n", include_str!("definitions.sql"), ";\nROLLBACK TO clean")
                 .replace("$RELATIONS", &relations)
-                .replace("$IN_SHARD", &self.range.condition());
+                .replace("$IN_SHARD", &self.objects.condition());
         let queries =
             self.sql.of_own_objects(&queries).await?.replace("$IS_WITHHELD", &self.withheld.default_of_column());
         let mut rows = Vec::new();
@@ -312,7 +337,7 @@ impl ShardReading<'_> {
             }
             wanted = (count * FETCH_BYTES / bytes.max(1)).clamp(1, FETCH_ROWS_MAX);
             // The built-in objects say nothing of how large the database's own are.
-            self.fetch_rows.extend((self.range.low > 0).then(|| (what.to_owned(), wanted)));
+            self.fetch_rows.extend((!self.objects.are_built_in()).then(|| (what.to_owned(), wanted)));
         }
     }
 }
@@ -358,7 +383,7 @@ fn text(datum: Datum<'_>) -> Option<&str> {
     if let Datum::Text(text) = datum { str::from_utf8(text).ok() } else { None }
 }
 
-/// The row is a function's name, its arguments and its answer.
+/// The row is a function's name, its arguments, its answer and the owner of that.
 fn add_answer(pages: &mut Pages, row: &[Option<&str>]) -> bool {
     let [Some(function), answer @ ..] = row else { return false };
     let relation = format!("{ANSWERS}.{function}");

@@ -8,6 +8,7 @@
 //!    gives one for each object.
 //! 2. A text names other objects, as a foreign key does its table. So the shards of all that
 //!    depends on a changed object go too.
+//! 3. If that makes more than a few shards, those with few such objects stay, and get a [patch](super::patches).
 //!
 //! Invariant: after a survey, the pages that remain are what its snapshot would give. The server
 //! prints the names of the moment, so a text may be ahead of its snapshot, until the next survey.
@@ -16,11 +17,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_translate::pgoutput::Oid;
 use freshet_types::mirror::{Mirror, MirroredRelation, PageId};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use serde::{Deserialize, Serialize};
 
 use super::catalogs::{self, Catalogs, OidRange};
+use super::content::{Content, if_whole};
+use super::patches::Patches;
 use super::trouble::Gaps;
 use super::withheld::Withheld;
 use crate::Result;
@@ -28,11 +30,17 @@ use crate::catalog::overrides::VIEWS;
 use crate::catalog::routines;
 use crate::connection::{Connection, array};
 
+/// So many shards are soon read whole, which leaves no patch behind.
+const UNPATCHED_SHARDS_MAX: usize = 2;
+/// Each patched object takes some bytes of every index.
+const PATCHED_OBJECTS_MAX: usize = 16 << 10;
+
 /// What is known of each shard. It outlasts a reading that is cut short, so the next gets further.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Shards {
     pub catalogs: Catalogs,
     pub by_range: BTreeMap<OidRange, Shard>,
+    pub patches: Patches,
     /// The last reading has ended early. Gaps are tried again only once all shards have been read.
     pub is_partly_read: bool,
     /// What the shards have been read without.
@@ -41,6 +49,7 @@ pub(super) struct Shards {
     outline: Outline,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct Shard {
     digest: i64,
     /// The digest of each object, in the order of their oids.
@@ -48,54 +57,16 @@ pub(super) struct Shard {
     /// The places of the [`Catalogs`] that have rows in it.
     pub catalogs: Vec<u8>,
     /// `None` if it must be read.
+    #[serde(serialize_with = "if_whole")]
     pub content: Option<Content>,
 }
 
-/// A shard as it has been read.
-pub(super) struct Content {
-    /// By relation. `None` for one with a row that cannot be carried.
-    pub pages: BTreeMap<String, Option<Vec<PageId>>>,
-    /// The views whose texts are not yet known to have the names of the snapshot.
-    pub unchecked_views: Vec<PrintedView>,
-    /// The same for functions.
-    pub unchecked_routines: Vec<PrintedRoutine>,
-    pub gaps: Gaps,
-    /// A later reading may fill some of those, with no change on the source.
-    pub has_gaps: bool,
-    pub read_at: Instant,
-    /// No look at the catalog has followed its reading.
-    pub is_unconfirmed: bool,
-}
-
-impl Content {
-    /// The size of the texts that are held until they have been checked.
-    pub fn unchecked_bytes(&self) -> usize {
-        let views = self.unchecked_views.iter().flat_map(|view| &view.row);
-        views.chain(self.unchecked_routines.iter().map(|routine| &routine.definition)).map(String::len).sum()
-    }
-}
-
-/// A view's query, and its digests from before that was printed.
-pub(super) struct PrintedView {
-    pub digests: Option<(i64, String)>,
-    /// Its oid, schema, name, options and query.
-    pub row: [String; 6],
-}
-
-/// A function's definition, with what `view-names.sql` said of it beforehand.
-pub(super) struct PrintedRoutine {
-    pub digests: (i64, String),
-    pub oid: String,
-    /// With its schema.
-    pub name: String,
-    /// A JSON object.
-    pub definition: String,
-}
-
 /// What `survey.sql` answers: the first oid of each shard, and digests of what bears on others' texts.
-#[derive(Default, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Outline {
     lows: Vec<Oid>,
+    /// The server's. Another may print other texts.
+    version: String,
     /// This and `roles` are of names alone.
     schemas: BTreeMap<Oid, i64>,
     roles: BTreeMap<Oid, i64>,
@@ -115,9 +86,20 @@ impl Shards {
         self.by_range.values().map(|shard| shard.digest).sum()
     }
 
-    /// The shards that have been read.
+    /// The shards and patches that have been read.
     pub fn contents(&mut self) -> impl Iterator<Item = &mut Content> {
-        self.by_range.values_mut().filter_map(|shard| shard.content.as_mut())
+        self.places().flatten()
+    }
+
+    fn places(&mut self) -> impl Iterator<Item = &mut Option<Content>> {
+        let of_patches = self.patches.by_number.values_mut().map(|patch| &mut patch.content);
+        self.by_range.values_mut().map(|shard| &mut shard.content).chain(of_patches)
+    }
+
+    /// The places of the [`Catalogs`] that may have rows of these objects.
+    pub fn catalogs_of(&self, objects: &[Oid]) -> Vec<u8> {
+        let places = objects.iter().filter_map(|&oid| self.shard_of(oid)).flat_map(|shard| &shard.catalogs);
+        BTreeSet::from_iter(places.copied()).into_iter().collect()
     }
 
     /// Forgets the pages that have been read without other defaults than these.
@@ -125,6 +107,10 @@ impl Shards {
         let tables = BTreeSet::from_iter(self.withheld.differences(&withheld));
         for (range, shard) in &mut self.by_range {
             shard.content.take_if(|_| tables.range(range.low..=range.high).next().is_some());
+        }
+        // Any patch may still have a replaced row of such a table.
+        for patch in self.patches.by_number.values_mut().filter(|_| !tables.is_empty()) {
+            patch.content = None;
         }
         self.withheld = withheld;
     }
@@ -145,10 +131,13 @@ impl Shards {
         );
         let printed = sql.of_own_objects(&printed).await?;
         let outline: Outline = ask(sql, &include_str!("survey.sql").replace("$VIEWS", &printed)).await?;
+        if outline.version != self.outline.version {
+            self.by_range.clear();
+        }
         let digests: BTreeMap<usize, i64> = ask(sql, &self.catalogs.digests_of_ranges(&outline.lows)).await?;
         let highs = outline.lows.iter().skip(1).map(|next| next - 1).chain([Oid::MAX]);
         let ranges: BTreeSet<_> = outline.lows.iter().zip(highs).map(|(&low, high)| OidRange { low, high }).collect();
-        let (mut changed_shards, mut changed) = (BTreeMap::new(), BTreeSet::new());
+        let (mut changed_shards, mut changed, mut outdated) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
         for (&range, place) in ranges.iter().zip(1..) {
             let digest = digests.get(&place).copied().unwrap_or_default();
             if self.by_range.get(&range).is_none_or(|shard| shard.digest != digest) {
@@ -156,6 +145,10 @@ impl Shards {
                     ask(sql, &self.catalogs.digests_of_objects(range)).await?;
                 let is_altered = |&&(oid, digest): &&(Oid, i32)| self.digest_of(oid).is_some_and(|old| old != digest);
                 changed.extend(objects.iter().filter(is_altered).map(|&(oid, _)| oid));
+                if let Some(before) = self.by_range.get(&range) {
+                    let [old, new] = [&before.objects, &objects].map(BTreeSet::from_iter);
+                    outdated.extend(old.symmetric_difference(&new).map(|&&(oid, _)| oid));
+                }
                 changed_shards.insert(range, Shard { digest, objects, catalogs, content: None });
             }
         }
@@ -173,16 +166,42 @@ impl Shards {
 
         self.outline = outline;
         self.by_range.retain(|range, _| ranges.contains(range));
-        self.by_range.extend(changed_shards);
+        for (range, shard) in changed_shards {
+            let content = self.by_range.remove(&range).and_then(|before| before.content);
+            self.by_range.insert(range, Shard { content, ..shard });
+        }
         let retries_gaps = !self.is_partly_read;
-        for (range, shard) in &mut self.by_range {
-            let is_reprinted = has_renamed_role || reprinted.range(range.low..=range.high).next().is_some();
-            shard.content.take_if(|it| {
-                is_reprinted || retries_gaps && !it.gaps.is_empty() || it.is_unconfirmed && doubts_last_reading
+        for content in self.places() {
+            content.take_if(|it| {
+                has_renamed_role || retries_gaps && !it.gaps.is_empty() || it.is_unconfirmed && doubts_last_reading
             });
         }
+        outdated.extend(reprinted);
+        self.outdate(&outdated);
         self.confirm();
         Ok(())
+    }
+
+    /// Has these objects read again, with their shards or as a patch.
+    fn outdate(&mut self, objects: &BTreeSet<Oid>) {
+        let within = |range: &OidRange| objects.range(range.low..=range.high).copied();
+        let outdated_shards = self.by_range.keys().filter(|range| within(range).next().is_some()).count();
+        let mut patch = BTreeSet::new();
+        for (range, shard) in &mut self.by_range {
+            if within(range).next().is_some() {
+                let patched = BTreeSet::from_iter(within(range).chain(self.patches.within(*range))).len();
+                let is_patched = outdated_shards > UNPATCHED_SHARDS_MAX
+                    && range.low > 0
+                    && patched <= shard.objects.len() / 2
+                    && self.patches.patched.len() + patch.len() < PATCHED_OBJECTS_MAX;
+                shard.content.take_if(|_| !is_patched);
+            }
+            match shard.content {
+                Some(_) => patch.extend(within(range)),
+                None => self.patches.forget(*range),
+            }
+        }
+        self.patches.add(patch);
     }
 
     /// Notes that no name has been changed and changed back since the last reading's snapshot.
@@ -199,23 +218,34 @@ impl Shards {
             let carried = content.pages.iter().filter(|(name, _)| !given_up.contains(*name));
             carried.flat_map(|(_, pages)| pages.iter().flatten()).any(|page| !held.contains(page))
         };
-        self.by_range.values_mut().filter_map(|shard| shard.content.take_if(is_unheld)).count() > 0
+        self.places().filter_map(|content| content.take_if(is_unheld)).count() > 0
+    }
+
+    fn shard_of(&self, oid: Oid) -> Option<&Shard> {
+        self.by_range.range(..=OidRange { low: oid, high: Oid::MAX }).next_back().map(|(_, shard)| shard)
     }
 
     fn digest_of(&self, oid: Oid) -> Option<i32> {
-        let (_, shard) = self.by_range.range(..=OidRange { low: oid, high: Oid::MAX }).next_back()?;
+        let shard = self.shard_of(oid)?;
         Some(shard.objects[shard.objects.binary_search_by_key(&oid, |&(oid, _)| oid).ok()?].1)
     }
 
     /// The index of all shards, each of which must have been read, and what it lacks. `others` are
     /// the relations that are no catalogs.
-    pub fn index(&mut self, others: &BTreeMap<String, MirroredRelation>) -> (Mirror, Gaps) {
+    pub fn index(&self, others: &BTreeMap<String, MirroredRelation>) -> (Mirror, Gaps) {
         let (mut mirror, mut gaps) = (Mirror::default(), Gaps::default());
         mirror.relations = self.catalogs.declarations().chain(others.clone()).collect();
-        for content in self.contents() {
+        mirror.patched = self.patches.patched.clone().into();
+        let of_shards = self.by_range.values().map(|shard| (None, &shard.content));
+        let of_patches = self.patches.by_number.iter().map(|(&number, patch)| (Some(number), &patch.content));
+        for (patch, content) in of_shards.chain(of_patches) {
+            let content = content.as_ref().expect("a reading has just ended");
             for (name, pages) in &content.pages {
                 match (mirror.relations.get_mut(name), pages) {
-                    (Some(relation), Some(pages)) => relation.pages.extend(pages),
+                    (Some(relation), Some(pages)) => {
+                        relation.pages.extend(pages);
+                        relation.patches.extend(patch.map(|patch| (patch, pages.len())));
+                    }
                     _ => _ = mirror.relations.remove(name),
                 }
             }

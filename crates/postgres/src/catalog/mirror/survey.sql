@@ -5,6 +5,7 @@ SELECT json_build_object(
         SELECT oid::int8 FROM pg_class WHERE oid > 16384 AND hashoid(oid) & 255 = 0 AND relpersistence <> 't'
         UNION SELECT oid::int8 FROM pg_proc WHERE oid > 16384 AND hashoid(oid) & 524287 < 1024 + octet_length(prosrc) ORDER BY 1
     ),
+    'version', version(),
     'schemas', (SELECT json_object_agg(oid, hashname(nspname)) FROM pg_namespace),
     'roles', (SELECT json_object_agg(oid, hashname(rolname)) FROM pg_roles),
     'default_partitions', (

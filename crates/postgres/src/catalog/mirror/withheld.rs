@@ -6,12 +6,13 @@
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::protections::KeptOff;
 use postgres_protocol::escape::escape_literal;
+use serde::{Deserialize, Serialize};
 
 use crate::Source;
 use crate::connection::array;
 
 /// The columns whose defaults one reading leaves out.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Withheld {
     judged: KeptOff,
     /// Those in `--exclude-columns`, as literals.

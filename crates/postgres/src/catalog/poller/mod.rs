@@ -22,6 +22,7 @@ pub(crate) mod stirrings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -44,6 +45,7 @@ use super::currency;
 use super::large_objects::LargeObjects;
 use super::overrides::OverrideWatch;
 use super::unseen_names;
+use crate::catalog::mirror::SavedMirror;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time, wal};
 use crate::history::timeline::TimelineWatch;
@@ -89,6 +91,8 @@ pub(crate) struct Mailbox {
     pub is_reading_due: AtomicBool,
     /// A reading has differed from the one before it.
     pub changed: Notify,
+    /// The latest, from the mirror's reader or at first from a checkpoint.
+    pub saved_mirror: Mutex<Option<Arc<SavedMirror>>>,
     /// The tables that could not be published, each with the state that says why.
     pub unpublished: Mutex<BTreeMap<Oid, Rows>>,
     /// The stream takes a reading to reach no further than these allow.

@@ -111,6 +111,51 @@ async fn a_mirrored_text_follows_the_names_of_objects_that_are_far_from_its_own(
     }
 }
 
+/// A transaction that migrates every tenant touches more shards than are read whole.
+#[tokio::test]
+async fn a_mirror_with_patches_is_the_sources_catalog() {
+    let for_each_tenant = |statements: &str| String::from_iter((0..5).map(|n| statements.replace('#', &n.to_string())));
+    let tenant = "CREATE TYPE rig# AS ENUM ('sloop'); CREATE TABLE ports# (id serial PRIMARY KEY, name varchar(2#));
+        CREATE TABLE ships# (id int PRIMARY KEY, port int REFERENCES ports#, rig rig# DEFAULT 'sloop');
+        CREATE VIEW fleet# AS SELECT id FROM ships#; CREATE TABLE wrecks# (id int PRIMARY KEY);
+        CREATE FUNCTION twice#(n int = 1) RETURNS int IMMUTABLE RETURN 2 * n; COMMENT ON TABLE wrecks# IS 'sunk';";
+    let tenant = format!("{tenant} {}", padding("a#").replace("1500", "600"));
+    let mut trio = Trio::start(&format!("CREATE ROLE crew; {}", for_each_tenant(&tenant))).await;
+    trio.decoder.variables.push(("FRESHET_LOG", "info,freshet_postgres::catalog::mirror=debug".into()));
+    trio.decoder.restart().await;
+    let rows = "SET search_path = pg_catalog; SELECT * FROM (
+        SELECT concat_ws(' ', oid::regclass::text, relname, relacl, has_table_privilege('crew', oid, 'SELECT')) FROM pg_class
+            WHERE oid >= 16384 AND relkind <> 'S'
+        UNION ALL SELECT concat_ws(' ', attrelid, attname, format_type(atttypid, atttypmod)) FROM pg_attribute
+            WHERE attrelid IN (SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind <> 'S')
+        UNION ALL SELECT concat_ws(' ', oid::regtype::text, typname) FROM pg_type WHERE oid >= 16384
+        UNION ALL SELECT concat_ws(' ', count(*), sum(objid::int8)) FROM pg_depend
+        UNION ALL SELECT description FROM pg_description WHERE objoid >= 16384
+        UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384
+        UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indexrelid >= 16384
+        UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+        UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT pg_get_viewdef(oid) FROM pg_class WHERE oid >= 16384 AND relkind = 'v'
+        UNION ALL SELECT concat(to_regclass('public.wrecks0')::text, to_regclass('public.ports1')::text)
+    ) AS rows (text) ORDER BY text COLLATE \"C\"";
+    for migration in [
+        "ALTER TABLE ships# ADD tons numeric(1#, 2) DEFAULT 1; GRANT SELECT ON wrecks# TO crew;",
+        "ALTER TABLE ships# DROP tons; CREATE INDEX doubled# ON ships# (twice#(id));",
+        "DROP TABLE wrecks#;",
+        "ALTER TABLE ports# RENAME id TO code; ALTER TABLE ports# RENAME TO harbours#;",
+        "ALTER TYPE rig# RENAME VALUE 'sloop' TO 'cutter'; ALTER TYPE rig# RENAME TO rigging#;",
+        "ALTER FUNCTION twice# RENAME TO double#; CREATE OR REPLACE VIEW fleet# AS SELECT double#(id) AS id FROM ships#;",
+    ] {
+        trio.read("SELECT count(*) FROM pg_namespace").await;
+        trio.run(&for_each_tenant(migration)).await;
+        assert_eq!(trio.read(rows).await, trio.run(rows).await, "after {migration}");
+    }
+    trio.run("INSERT INTO ships3 VALUES (4)").await;
+    assert_eq!(trio.read("TABLE fleet3").await, ["8"]);
+    let log = trio.decoder.log();
+    assert!(log.matches("patched=").count() > log.matches("patched=0").count(), "no mirror has had a patch");
+}
+
 /// The catalog's statistics are from before these tables, as after any large migration.
 #[tokio::test]
 async fn a_reading_in_parts_does_not_have_the_source_sort_the_later_parts_for_each() {

@@ -203,6 +203,29 @@ async fn the_standby_takes_over_in_mid_job_from_a_decoder_that_is_killed_paused_
     pair.finish().await;
 }
 
+/// The source would itself wait an hour for the paused one.
+#[tokio::test]
+async fn the_standby_ends_the_claim_of_a_decoder_that_both_it_and_the_source_have_missed() {
+    let postgres = source_with(ORDERS).await;
+    let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
+    let both = ["--decoders".into(), format!("{},{}", decoder.peer_address, standby.peer_address)];
+    let url = decoder.flags.iter_mut().find(|flag| flag.starts_with("postgres://")).unwrap();
+    url.push_str("%20-cwal_sender_timeout%3D1h");
+    decoder.flags.extend(both.clone());
+    decoder.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder, &standby], &[]).await, decoder, postgres };
+    trio.assert_returns("orders").await;
+    standby.flags.extend(both);
+    standby.start();
+    standby.wait_until("stands by", |status| status.duty == Some(Duty::Standby) && status.cause.is_none()).await;
+
+    trio.decoder.pause();
+    // So much fills the paused decoder's socket.
+    trio.run("INSERT INTO orders SELECT n, repeat('x', 1000) FROM generate_series(1, 20000) n").await;
+    standby.wait_until("takes over", |status| status.duty == Some(Duty::Alone)).await;
+    trio.assert_same("orders").await;
+}
+
 #[tokio::test]
 async fn a_standby_that_is_cut_off_or_paused_holds_nothing_up_and_takes_nothing_over() {
     let mut pair = Pair::start().await;

@@ -7,6 +7,7 @@
 //! Checkpoints are written by a task of their own, which rests for longer than it works. So with a
 //! large catalog they come less often, and take no more of a core.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_env::{Priority, Task};
@@ -19,6 +20,8 @@ use tracing::{debug, info};
 
 use crate::Result;
 use crate::catalog;
+use crate::catalog::mirror::SavedMirror;
+use crate::catalog::poller::Mailbox;
 use crate::connection::{Connection, wal};
 use crate::session::Session;
 
@@ -41,15 +44,17 @@ pub(super) struct Checkpointer {
     /// Since when the reader has been looking for a commit.
     wanted_since: Option<Instant>,
     saving: Option<Task>,
+    /// That of the latest checkpoint.
+    mirror: Option<Arc<SavedMirror>>,
 }
 
 impl Checkpointer {
     pub fn new(server_start: String, segment_bytes: u64) -> Checkpointer {
-        Checkpointer { server_start, segment_bytes, due_since: None, wanted_since: None, saving: None }
+        Checkpointer { server_start, segment_bytes, due_since: None, wanted_since: None, saving: None, mirror: None }
     }
 
     /// Takes the next step, if there is one. The reader must have read all its bytes.
-    pub fn tend(&mut self, session: &Session, reader: &mut WalReader, translator: &Translator) {
+    pub fn tend(&mut self, session: &Session, mailbox: &Mailbox, reader: &mut WalReader, translator: &Translator) {
         let (log, latest) = (&translator.log, session.status.checkpoints.latest());
         let place =
             latest.as_ref().map(|head| &head.place).filter(|it| Some(it.since) == log.catalog().follows_wal_since);
@@ -64,9 +69,18 @@ impl Checkpointer {
         if is_due && self.wanted_since.get_or_insert_with(Instant::now).elapsed() > COMMIT_PATIENCE {
             reader.checkpoint_now(&self.server_start, translator);
         }
+        let is_later = |mirror: &Arc<_>| self.mirror.as_ref().is_none_or(|ours| !Arc::ptr_eq(ours, mirror));
+        let later_mirror = mailbox.saved_mirror.lock().clone().filter(is_later);
         match reader.take_checkpoint() {
-            Some(checkpoint) => (self.saving, self.wanted_since) = (Some(save(session, checkpoint)), None),
+            Some(checkpoint) => {
+                self.mirror = later_mirror.filter(|it| it.until <= checkpoint.place.end).or(self.mirror.take());
+                (self.saving, self.wanted_since) = (Some(save(session, checkpoint, self.mirror.clone())), None);
+            }
             None if is_due || place.is_some_and(|place| !place.outlasts_the_server()) => reader.want_checkpoint(),
+            // A later mirror is worth a checkpoint only at a commit. If the last lies before it, that is the next.
+            None if later_mirror.is_some_and(|it| it.until <= log.source_position().last_commit.end) => {
+                reader.want_checkpoint();
+            }
             None => {}
         }
     }
@@ -76,10 +90,11 @@ impl Checkpointer {
     }
 
     /// The feeder of the latest checkpoint and the `lc_monetary` of its tables, if the session can go on from that.
-    /// The slot is `confirmed` up to there.
+    /// The slot is `confirmed` up to there. The `mailbox` gets the checkpoint's mirror.
     pub async fn restore(
-        &self,
+        &mut self,
         session: &Session,
+        mailbox: &Mailbox,
         sql: &mut Connection,
         log: &Sequencer,
         confirmed: Lsn,
@@ -105,9 +120,12 @@ impl Checkpointer {
             if !has_wal || !place.fits(log, &judge, &self.server_start) {
                 return Ok(None);
             }
-            let pieces = head.pieces.iter().map(|name| status.checkpoints.read_piece(env, name));
+            let mut mirror = SavedMirror { until: place.end, bytes: Vec::new() };
+            let pieces = status.checkpoints.read_pieces(env, head, &mut mirror.bytes);
             let feeder = CatalogCheckpoint::restore(place, pieces, judge, log.catalog(), &status.budget)?;
             info!(at = %place.end, "the catalog goes on from its checkpoint");
+            self.mirror = Some(mirror.into());
+            mailbox.saved_mirror.lock().clone_from(&self.mirror);
             Ok(Some((feeder, currency)))
         });
         Ok(restored
@@ -118,12 +136,12 @@ impl Checkpointer {
     }
 }
 
-fn save(session: &Session, checkpoint: Box<CatalogCheckpoint>) -> Task {
+fn save(session: &Session, checkpoint: Box<CatalogCheckpoint>, mirror: Option<Arc<SavedMirror>>) -> Task {
     let (env, status) = (session.env.clone(), session.status.clone());
     session.env.spawn("checkpoint", Priority::Normal, async move {
         status.checkpoints.await_stream(&checkpoint.place).await;
         let (began, at) = (Instant::now(), checkpoint.place.end);
-        let saved = status.checkpoints.save(&env, &checkpoint);
+        let saved = status.checkpoints.save(&env, &checkpoint, mirror.as_ref().map_or(&[], |it| &it.bytes));
         drop(checkpoint);
         let (took, rest_min) = (began.elapsed(), if saved.is_ok() { REST_MIN } else { REST_MAX });
         match saved {

@@ -13,11 +13,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use checkpointer::Checkpointer;
-use flood::FloodWatch;
+use flood::{FloodWatch, Migrating};
 use freshet_env::{Priority, Task};
 use freshet_translate::following::Feeder;
 use freshet_translate::{Awaited, Resumed, ResumingJobs, Translator, WalFormat, WalLane, WalNeed, WalReader};
 use freshet_types::{Lsn, SourcePosition};
+use futures::TryFutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use joining::{Circumstances, Joining, Step};
 use side_readings::SideReadings;
@@ -59,17 +60,19 @@ struct Backlog {
     messages: std::vec::IntoIter<Bytes>,
     arrived: mpsc::Receiver<Vec<Bytes>>,
     ended: oneshot::Receiver<Interruption>,
+    /// Starts the sender. That waits until the reader asks, since the jobs may all prove to be dead.
+    begin: Option<oneshot::Sender<()>>,
     _task: Task,
 }
 
 pub(super) async fn start<'a>(mut opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
     let (session, mailbox, sql) = (to.session, to.mailbox, &mut to.outlet.sql);
     let format = wal::format(sql).await?;
-    let checkpointer = Checkpointer::new(sql.server_start().await?, format.segment_bytes);
+    let mut checkpointer = Checkpointer::new(sql.server_start().await?, format.segment_bytes);
     let has_catalog = Arc::new(Notify::new());
     let notified = has_catalog.clone().notified_owned();
     let (feeder, currency, reading_catalog, before_mirror): (_, _, BoxFuture<_>, BoxFuture<_>);
-    if let Some(restored) = checkpointer.restore(session, sql, &to.translator.log, opening.confirmed).await? {
+    if let Some(restored) = checkpointer.restore(session, mailbox, sql, &to.translator.log, opening.confirmed).await? {
         (feeder, currency) = (Some(restored.0), restored.1);
         reading_catalog = SideReadings::start(&session.source, mailbox).await?;
         before_mirror = Box::pin(notified);
@@ -128,7 +131,7 @@ async fn start_reader(
     };
     let mut backlog = None;
     if let Some(from) = backlog_start {
-        match slot.start_beside(from).await {
+        match slot.open_beside(from).await {
             Ok(sender) => {
                 info!(%from, "reading the open jobs again, beside new commits");
                 backlog = Some(Backlog::start(session, sender, from));
@@ -167,7 +170,7 @@ impl Feed for WalFeed {
             has_catalog.notify_one();
         }
         if to.translator.is_following_catalog() {
-            self.checkpointer.tend(to.session, &mut self.reader, &to.translator);
+            self.checkpointer.tend(to.session, to.mailbox, &mut self.reader, &to.translator);
         }
         Ok(())
     }
@@ -197,10 +200,22 @@ impl WalFeed {
         let mut messages = messages.into_iter();
         loop {
             let (version, position) = (to.translator.log.catalog_version(), to.translator.log.position());
+            let began = Instant::now();
             let mut need = self.reader.read(&mut to.translator);
             let log = &to.translator.log;
             if need.is_ok() && log.catalog_version() != version && to.translator.is_following_catalog() {
-                let checked = self.flood.check(log.catalog_version() - version, log.position().0 - position.0);
+                let checked = self.flood.check(Migrating {
+                    changes: log.catalog_version() - version,
+                    sent_bytes: log.position().0 - position.0,
+                    during: began..Instant::now(),
+                    behind_bytes: to
+                        .translator
+                        .readings
+                        .latest
+                        .flushed
+                        .0
+                        .saturating_sub(log.source_position().passed.0),
+                });
                 need = checked.inspect_err(|_| to.translator.log.void_checkpoints()).and(need);
             }
             match need {
@@ -262,7 +277,7 @@ impl WalFeed {
             (Some(Ok(Step::Begin(begun))), _) => {
                 let (from, (follower, sender)) = (begun.0.redo_point(), *begun);
                 self.reader.join(follower);
-                self.backlog = self.reader.has_backlog().then(|| Backlog::start(session, sender, from));
+                self.backlog = self.reader.has_backlog().then(|| Backlog::start(session, async { Ok(sender) }, from));
             }
             (Some(Ok(Step::Wait(snapshot))), Some(feeder)) => feeder.follower.expect_reading_after(&snapshot),
             (Some(Ok(Step::Read(read))), Some(feeder)) => feeder.learn(read.0, read.1, translator.log.catalog()),
@@ -299,21 +314,30 @@ async fn resume_jobs(session: &Session, sql: &mut Connection, translator: &mut T
 }
 
 impl Backlog {
-    fn start(Session { env, status, .. }: &Session, sender: Sender, from: Lsn) -> Backlog {
+    fn start(
+        Session { env, status, .. }: &Session,
+        sender: impl Future<Output = Result<Sender>> + Send + 'static,
+        from: Lsn,
+    ) -> Backlog {
+        let (begin, begun) = oneshot::channel();
         let ((gatherer, arrived), (end, ended), task_env) =
             (Gatherer::new(status.budget.share_bytes), oneshot::channel(), env.clone());
         let _task = env.spawn("backlog", Priority::Normal, async move {
             // It has no slot, so what it confirms means nothing.
             let (_, unmoving) = watch::channel(SourcePosition::default());
-            let Err(interruption) =
-                walsender::run(&task_env, sender, from, gatherer, unmoving, &Default::default()).await;
-            let _ = end.send(interruption);
+            if begun.await.is_ok() {
+                let slot = Default::default();
+                let sending = sender.and_then(|it| walsender::run(&task_env, it, from, gatherer, unmoving, &slot));
+                let Err(interruption) = sending.await;
+                let _ = end.send(interruption);
+            }
             Ok(())
         });
-        Backlog { messages: Vec::new().into_iter(), arrived, ended, _task }
+        Backlog { messages: Vec::new().into_iter(), arrived, ended, begin: Some(begin), _task }
     }
 
     async fn receive(&mut self) -> Result<()> {
+        let _ = self.begin.take().map(|begin| begin.send(()));
         tokio::select! {
             Some(messages) = self.arrived.recv() => self.messages = messages.into_iter(),
             ended = &mut self.ended => {

@@ -14,7 +14,7 @@ use super::super::failover::{follow, hosts, servers};
 use super::super::promises::wait_for_log;
 use super::super::repeated_keys::{ALARM, assert_is_never_folded, unchecked};
 use super::super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, sql, wait_for};
+use crate::harness::{Node, Postgres, sql, wait_for};
 
 const RESTORED: &str = "the catalog goes on from its checkpoint";
 const EVENTS: &str = "CREATE TABLE events (day int, id int, PRIMARY KEY (day, id)) PARTITION BY LIST (day);
@@ -176,6 +176,44 @@ async fn a_checkpoint_has_no_default_of_an_excluded_column_and_goes_when_more_is
     wait_for("the column to go", async || (!has_on_disk(&trio.decoder, shown)).then_some(())).await;
     trio.wait_for_checkpoint(&trio.decoder).await;
     assert!(!has_on_disk(&trio.decoder, shown) && restorations(&trio.decoder) == 1);
+}
+
+#[tokio::test]
+async fn nor_has_it_one_in_a_dead_tuple_whose_column_has_been_dropped_or_rolled_back() {
+    let [shown, dropped, rolled_back] = ["8f14e45fceea", "c9f0f895fb98", "45c48cce2e2d"];
+    let tables = "CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY, secret text)";
+    let mut trio = Trio::start_with(tables, &["--read", "wal", "--exclude-columns", "secret"]).await;
+    trio.wait_for_hand_overs(1).await;
+    trio.run_each(&[
+        &format!("BEGIN; ALTER TABLE users ADD secret text DEFAULT '{rolled_back}'; ROLLBACK"),
+        &format!("ALTER TABLE users ADD note text DEFAULT '{shown}'"),
+        &format!("ALTER TABLE users ADD secret text DEFAULT '{dropped}'"),
+        "ALTER TABLE users DROP secret",
+    ])
+    .await;
+    trio.wait_for_checkpoint(&trio.decoder).await;
+    trio.decoder.kill();
+    assert_eq!([shown, dropped, rolled_back].map(|it| has_on_disk(&trio.decoder, it)), [true, false, false]);
+}
+
+#[tokio::test]
+async fn the_mirror_goes_on_from_the_checkpoint_and_has_what_changed_meanwhile() {
+    let postgres = Postgres::start_with(&["wal_level=logical", "log_statement=all"]).await;
+    sql(&postgres.connect().await, &format!("{ORDERS} {EVENTS}")).await;
+    let mut trio = Trio::reading_wal_of(postgres).await;
+    let columns = "SELECT attrelid::regclass, attname, col_description(attrelid, attnum) FROM pg_attribute
+                   WHERE attrelid >= 16384 AND attnum > 0 ORDER BY attrelid, attnum";
+    assert_eq!(trio.read(columns).await, trio.run(columns).await);
+    trio.wait_for_checkpoint(&trio.decoder).await;
+    trio.decoder.kill();
+    // Only the shard of the built-in objects has the keywords.
+    let whole_readings = |trio: &Trio| trio.postgres.log().matches("FROM pg_get_keywords()\n").count();
+    let before = whole_readings(&trio);
+    trio.run_each(&["ALTER TABLE lines RENAME n TO m", "COMMENT ON COLUMN orders.id IS 'new'", "DROP TABLE events"])
+        .await;
+    trio.decoder.restart().await;
+    assert_eq!(trio.read(columns).await, trio.run(columns).await);
+    assert!(before > 0 && whole_readings(&trio) == before, "{}", trio.decoder.log());
 }
 
 #[tokio::test]
