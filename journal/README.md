@@ -280,6 +280,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
 - [540](540-patches-of-the-mirror.md) The mirror gets patches, and resumes
 - [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
+- [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
 
