@@ -90,7 +90,7 @@ pub fn serve(
     let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"), answers);
     let node = Arc::downgrade(&sessions);
     let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
-    let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
+    let env_of_sessions = Scheduler::within(env, options.query_threads, options.query_memory_bytes, report)?;
     let (helpers, plans) = (
         Arc::new(Helpers::new(options.query_threads)),
         Arc::new(Plans::new(options.indexes, options.query_memory_bytes as usize)),

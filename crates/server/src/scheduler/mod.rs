@@ -1,53 +1,81 @@
-//! Which thread a session runs on. Sessions have no threads of their own: each poll runs in one of two [pools](pool).
+//! Which thread a session runs on. Sessions have no threads of their own: each poll runs in one of three pools.
 //!
-//! The *foreground* has the short polls, of which small transactions are made. Its threads serve many sessions, so their
-//! caches stay warm. The *background* has a lower priority, and takes a session that has [said](freshet_sql::placement)
-//! that it will be long. So thousands of jobs are a queue for a few threads, and no small transaction stands in it.
-//! How long a poll took decides nothing: on a busy machine any may be slow, and would only get slower in the background.
+//! The [foreground] has the short polls, of which small transactions and an application's pages are made. The
+//! [background] has a low priority, and takes a session that has [said](freshet_sql::placement) that it will be long.
+//! So thousands of jobs are a queue for a few threads, and no small transaction stands in it. How long a poll took sends
+//! no session there: on a busy machine any may be slow, and would only get slower in the background.
 //!
-//! A watchdog adds threads to a pool whose own are all stuck in long polls: in the background only so many, since
-//! a busy machine makes them all look stuck, and each takes memory. One that has been in a single poll for seconds does not count
-//! among those. The watchdog also reports how long sessions queue in the foreground, which is how a primary learns that its
-//! large transactions leave too little of the processors.
+//! Between them, a pool takes the single polls in which a read is expected to compute for milliseconds. The kernel is
+//! quick to wake a thread that has had little of a processor, so the foreground's are best spared such work.
+//!
+//! A watchdog adds threads to a pool whose own are all stuck in long polls. It also reports how long sessions queue in
+//! the foreground, which is how a primary learns that its large transactions leave too little of the processors.
 
-mod pool;
+mod background;
+mod foreground;
 mod queue;
+mod threads;
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{io, thread};
 
 use freshet_env::{Env, Priority, Tasks};
-use freshet_sql::placement::STEPS_ASIDE;
+use freshet_sql::placement::{Length, NEXT_POLL, STEPS_ASIDE};
 use freshet_types::Fault;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
-use self::pool::{Kind, Pool};
+use self::background::Background;
+use self::foreground::Foreground;
+pub use self::foreground::note_statement;
 
 const THREADS_MIN: usize = 4;
-const BACKGROUND_THREADS_ADDED_MAX: usize = 48;
+/// The foreground may have one poll without a place for each so many bytes of the queries' memory.
+const MEMORY_BYTES_PER_DISPLACED_POLL: u64 = 16 << 20;
+const DISPLACED_POLLS_MAX: u64 = 256;
 /// After so many polls without stepping aside, a session is back in the foreground. A job has a few between its statements.
 const SHORT_POLLS_TO_RETURN: u32 = 6;
 /// After so many it is a [regular](queue).
 const SHORT_POLLS_OF_A_REGULAR: u32 = 32;
 const WATCH_PERIOD: Duration = Duration::from_millis(10);
 
+thread_local! {
+    /// Set during a poll that has ended what it stepped aside for.
+    static STEPS_BACK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Has the session's next poll be in the foreground, unless it steps aside again. A pool of connections may hand it
+/// to any page next.
+pub fn step_back() {
+    STEPS_ASIDE.set(false);
+    STEPS_BACK.set(true);
+}
+
 pub struct Scheduler {
     node: Arc<dyn Tasks>,
-    foreground: Arc<Pool>,
-    background: Arc<Pool>,
+    foreground: Arc<Foreground>,
+    long_reads: Arc<Background>,
+    background: Arc<Background>,
     /// Dropping it ends the watchdog, and with that the pools.
     _watched: mpsc::Sender<()>,
 }
 
 impl Scheduler {
-    /// `env`, with its tasks started as sessions. `report` is told the foreground's mean wait, every few milliseconds.
-    pub fn within(env: &Env, cores: usize, report: impl Fn(Duration) + Send + 'static) -> Result<Env, Fault> {
-        let scheduler = Scheduler::start(env.tasks.clone(), cores.max(THREADS_MIN), report)
+    /// `env`, with its tasks started as sessions. `memory_bytes` is what all queries may use, and `report` is told the
+    /// foreground's mean wait, every few milliseconds.
+    pub fn within(
+        env: &Env,
+        cores: usize,
+        memory_bytes: u64,
+        report: impl Fn(Duration) + Send + 'static,
+    ) -> Result<Env, Fault> {
+        let displaced_max = (memory_bytes / MEMORY_BYTES_PER_DISPLACED_POLL).min(DISPLACED_POLLS_MAX) as usize;
+        let scheduler = Scheduler::start(env.tasks.clone(), cores.max(THREADS_MIN), displaced_max, report)
             .map_err(|cause| Fault::Setup(format!("cannot start threads for sessions: {cause}")))?;
         Ok(Env { tasks: Arc::new(scheduler), ..env.clone() })
     }
@@ -55,42 +83,69 @@ impl Scheduler {
     fn start(
         node: Arc<dyn Tasks>,
         threads: usize,
+        displaced_max: usize,
         report: impl Fn(Duration) + Send + 'static,
     ) -> io::Result<Scheduler> {
         let reactor = Arc::new(tokio::runtime::Builder::new_current_thread().enable_all().build()?);
-        let foreground = Pool::new(Kind::Foreground, threads, usize::MAX, reactor.handle().clone());
-        let background =
-            Pool::new(Kind::Background, threads, threads + BACKGROUND_THREADS_ADDED_MAX, reactor.handle().clone());
-        let ((_watched, ended), pools) = (mpsc::channel(), [foreground.clone(), background.clone()]);
+        let pool = |kind| Background::new(kind, threads, reactor.handle().clone());
+        let (long_reads, background) = (pool(background::LONG_READS), pool(background::JOBS));
+        let foreground = Foreground::new(threads, displaced_max, &reactor);
+        let ((_watched, ended), pools) =
+            (mpsc::channel(), (foreground.clone(), [long_reads.clone(), background.clone()]));
         let watch = move || {
+            let ((foreground, others), _reactor) = (pools, reactor);
             loop {
-                pools.iter().for_each(|pool| pool.add_threads_if_needed(&reactor));
-                report(pools[0].take_mean_wait());
+                foreground.add_threads_if_needed();
+                others.iter().for_each(Background::add_threads_if_needed);
+                report(foreground.take_mean_wait());
                 if ended.recv_timeout(WATCH_PERIOD) != Err(RecvTimeoutError::Timeout) {
-                    return pools.iter().for_each(|pool| pool.close());
+                    foreground.close();
+                    return others.iter().for_each(|pool| pool.close());
                 }
             }
         };
-        // It starts every thread, since one that is niced could start only others like it.
         thread::Builder::new().name("session-watchdog".into()).spawn(watch)?;
-        Ok(Scheduler { node, foreground, background, _watched })
+        Ok(Scheduler { node, foreground, long_reads, background, _watched })
+    }
+}
+
+/// What decides where a session is polled next.
+#[derive(Clone, Copy)]
+struct Standing {
+    /// In a row, without stepping aside.
+    short_polls: u32,
+    next_poll: Length,
+}
+
+impl Standing {
+    /// Takes what the poll that has just ended on this thread has asked for.
+    fn note_poll(&mut self) {
+        let least = if STEPS_BACK.take() { SHORT_POLLS_TO_RETURN } else { 0 };
+        self.short_polls = if STEPS_ASIDE.take() { 0 } else { self.short_polls.saturating_add(1).max(least) };
+        self.next_poll = NEXT_POLL.replace(Length::Short);
     }
 }
 
 impl Tasks for Scheduler {
     fn start(&self, _: &str, _: Priority, mut work: BoxFuture<'static, ()>) {
-        let short_polls = Arc::new(AtomicU32::new(SHORT_POLLS_TO_RETURN));
-        let polls = short_polls.clone();
+        let standing = Arc::new(Mutex::new(Standing { short_polls: SHORT_POLLS_TO_RETURN, next_poll: Length::Short }));
+        let noted = standing.clone();
         let session = poll_fn(move |cx| {
             let outcome = work.poll_unpin(cx);
-            polls.store(if STEPS_ASIDE.take() { 0 } else { polls.load(Relaxed).saturating_add(1) }, Relaxed);
+            noted.lock().note_poll();
             outcome
         });
-        let (foreground, background) = (self.foreground.clone(), self.background.clone());
+        let (foreground, long_reads, background) =
+            (self.foreground.clone(), self.long_reads.clone(), self.background.clone());
         let (session, task) = async_task::spawn(session, move |session| {
-            let short_polls = short_polls.load(Relaxed);
-            let pool = if short_polls < SHORT_POLLS_TO_RETURN { &background } else { &foreground };
-            pool.push(session, short_polls >= SHORT_POLLS_OF_A_REGULAR);
+            let Standing { short_polls, next_poll } = *standing.lock();
+            match next_poll {
+                _ if short_polls < SHORT_POLLS_TO_RETURN => background.push(session, false),
+                Length::Long | Length::VeryLong if long_reads.is_served() => {
+                    long_reads.push(session, next_poll == Length::Long)
+                }
+                _ => foreground.push(session, short_polls >= SHORT_POLLS_OF_A_REGULAR),
+            }
         });
         task.detach();
         session.schedule();
@@ -103,14 +158,14 @@ impl Tasks for Scheduler {
 
 #[cfg(test)]
 mod tests {
-    use freshet_sql::placement::step_aside;
+    use freshet_sql::placement::{step_aside, take_long_poll};
     use tokio::sync::oneshot;
     use tokio::time::{sleep, timeout};
 
     use super::*;
 
     fn sessions() -> Env {
-        Scheduler::within(&Env::system(), 1, drop).unwrap()
+        Scheduler::within(&Env::system(), 1, 0, drop).unwrap()
     }
 
     async fn run(env: &Env, work: impl Future<Output = ()> + Send + 'static) {
@@ -119,15 +174,42 @@ mod tests {
         has_ended.await.expect("the session ran to its end");
     }
 
+    fn is_in(pool: &str) -> bool {
+        thread::current().name() == Some(pool)
+    }
+
+    #[tokio::test]
+    async fn a_long_read_has_one_poll_in_a_pool_of_its_own() {
+        let work = async {
+            while !is_in(background::LONG_READS.thread_name) {
+                sleep(Duration::from_millis(1)).await;
+                take_long_poll(Length::Long).await;
+            }
+            tokio::task::yield_now().await;
+            assert!(is_in(foreground::THREAD_NAME));
+        };
+        run(&sessions(), work).await;
+    }
+
+    #[tokio::test]
+    async fn a_session_that_steps_back_is_in_the_foreground_at_its_next_poll() {
+        let work = async {
+            step_aside().await;
+            step_back();
+            tokio::task::yield_now().await;
+            assert!(is_in(foreground::THREAD_NAME));
+        };
+        run(&sessions(), work).await;
+    }
+
     #[tokio::test]
     async fn a_session_is_in_the_background_from_when_it_steps_aside_until_it_keeps_to_short_polls() {
-        let is_in = |kind: Kind| thread::current().name() == Some(kind.thread_name());
         let work = async move {
-            assert!(is_in(Kind::Foreground));
+            assert!(is_in(foreground::THREAD_NAME));
             for _ in 0..3 {
                 step_aside().await;
-                assert!(is_in(Kind::Background));
-                while !is_in(Kind::Foreground) {
+                assert!(is_in(background::JOBS.thread_name));
+                while !is_in(foreground::THREAD_NAME) {
                     sleep(Duration::from_millis(1)).await;
                 }
             }
@@ -156,7 +238,7 @@ mod tests {
     #[tokio::test]
     async fn a_session_goes_on_while_more_others_are_stuck_in_the_background_than_a_busy_machine_gets_threads() {
         let (env, mut stuck) = (sessions(), Vec::new());
-        for _ in 0..THREADS_MIN + BACKGROUND_THREADS_ADDED_MAX + 8 {
+        for _ in 0..THREADS_MIN + background::THREADS_ADDED_MAX + 8 {
             let ((release, released), (begin, has_begun)) = (mpsc::channel::<()>(), oneshot::channel());
             let work = step_aside().map(move |()| {
                 let _ = begin.send(());

@@ -38,6 +38,7 @@ use tokio::time::Instant;
 use transaction::Block;
 
 use crate::client::{Bind, Client, Request, Severity, attend};
+use crate::scheduler;
 use crate::source_defaults::{REFRESH_PERIOD, SourceDefaultsCache};
 
 /// A whole small transaction fits in this. A longer text is parsed in the background.
@@ -282,9 +283,14 @@ impl<'a> Session<'a> {
             TransactionStatus::Error => State::InFailedTransaction,
         });
         self.client.replies.send_short(b'Z', &[self.status() as u8]);
+        // On a primary, the next statement of a job is likely to be long too.
+        if self.context.runtime.database.is_replica() {
+            scheduler::step_back();
+        }
     }
 
     fn start_statement(&mut self) {
+        scheduler::note_statement();
         self.context.statement_time = self.clock.now();
         self.context.session.search_path = self.settings.now().search_path().clone();
         self.context.session.user.assumed_role = self.settings.now().assumed_role().cloned();

@@ -16,6 +16,7 @@ use super::select::Select;
 use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
 use crate::access::RoleStamp;
+use crate::placement::{Length, take_long_poll};
 use crate::scalar::{Binder, SetSource};
 use crate::statement::{Context, OutputColumn, RowSink, Signature};
 use crate::table_wait::TableWait;
@@ -188,6 +189,7 @@ impl Bound {
     pub async fn describe(&mut self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Signature> {
         if let Action::Analytical = self.action {
             let (view, context) = (execution.view().await?, execution.context);
+            take_long_poll(Length::Long).await;
             let signature = context.runtime.query_engine.describe(statement, &self.parameters, view, context)?;
             self.columns.clone_from(&signature.columns);
             return Ok(signature);

@@ -18,6 +18,7 @@ use super::reads::TableRead;
 use super::select::Select;
 use super::short::{Answered, Planning, RowPlan, ShortPlan};
 use super::{Tag, refuse, subquery};
+use crate::placement::{Length, Lengths, take_long_poll};
 use crate::scalar::SetSource;
 use crate::statement::{Context, OutputColumn, RowSink};
 
@@ -38,6 +39,7 @@ pub struct Read {
     given_up_in_a_row: AtomicU32,
     /// How many more executions are to be streamed without a try.
     untried: AtomicU32,
+    lengths: Lengths,
 }
 
 struct Explanation {
@@ -78,6 +80,7 @@ impl Read {
             explanation,
             given_up_in_a_row: 0.into(),
             untried: 0.into(),
+            lengths: Lengths::default(),
         })
     }
 
@@ -104,13 +107,17 @@ impl Read {
             }
             RowPlan::Short { plan, streamed } => (plan, streamed.as_ref()),
         };
+        if let length @ (Length::Long | Length::VeryLong) = self.lengths.expected()
+            && given_up < GIVEN_UP_IN_A_ROW_MAX
+        {
+            take_long_poll(length).await;
+        }
         let view = execution.view().await?;
-        let answered = if plan.runs_routines() {
-            run_with_calls(plan, &self.sets, &view, execution.scope(&[])).ok().map(Answered::Gathered)
-        } else {
-            let sets = subquery::sets(&self.sets, execution).await;
-            sets.ok().and_then(|sets| self.answer(plan, &view, &sets, execution, sink))
-        };
+        let sets = if plan.runs_routines() { None } else { subquery::sets(&self.sets, execution).await.ok() };
+        let answered = self.lengths.measure(|| match plan.runs_routines() {
+            true => run_with_calls(plan, &self.sets, &view, execution.scope(&[])).ok().map(Answered::Gathered),
+            false => sets.and_then(|sets| self.answer(plan, &view, &sets, execution, sink)),
+        });
         let Some(answered) = answered else {
             if matches!(self.plan, RowPlan::Short { .. }) {
                 self.given_up_in_a_row.store(given_up.saturating_add(1), Relaxed);

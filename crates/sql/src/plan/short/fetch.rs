@@ -14,6 +14,7 @@ use super::budget::{Budget, too_long};
 use super::choice::Read;
 use super::way::Way;
 use crate::indexes::rows_within;
+use crate::placement::note_work;
 use crate::plan::access::Keys;
 use crate::plan::backwards::Backwards;
 use crate::plan::search::Search;
@@ -29,6 +30,8 @@ const EXTRA_BYTES_PER_ROW: usize = 64;
 /// So many entries are counted in the time that fetching one row takes, and so many between two checks for a cancel.
 const COUNTED_PER_FETCHED: u64 = 64;
 const COUNTED_AT_ONCE_MAX: u64 = 4096;
+/// The [work](note_work) of seeking one key or row. That of the next row in a range is 1.
+const LOOKUP_WORK: usize = 4;
 /// Each holds a few pages that no pool counts, and a run may go through thousands of partitions.
 const IDLE_SCANS_MAX: usize = 16;
 
@@ -90,6 +93,7 @@ impl Fetch<'_> {
     pub fn count_ahead(&mut self, budget: &mut Budget) -> SqlResult<u64> {
         let Fetch::Probe(BorrowedScan { scan: Some(scan), .. }) = self else { return Ok(0) };
         let count = scan.count_ahead(COUNTED_AT_ONCE_MAX)?;
+        note_work((count / COUNTED_PER_FETCHED) as usize * LOOKUP_WORK);
         budget.rows.spend((count / COUNTED_PER_FETCHED) as usize).map(|()| count)
     }
 }
@@ -117,6 +121,7 @@ impl<'a> Store<'a> {
         wants_key: bool,
         budget: &mut Budget,
     ) -> SqlResult<Fetch<'a>> {
+        note_work(LOOKUP_WORK);
         let table = way.table.id;
         let (search, probe) = match read {
             Read::Probe(search, probe) => (search, probe),
@@ -174,6 +179,7 @@ impl<'a> Store<'a> {
         };
         loop {
             self.scope.context.interrupt.check()?;
+            note_work(if matches!(fetch, Fetch::Ranges(..) | Fetch::Backwards(_)) { 1 } else { LOOKUP_WORK });
             match fetch {
                 Fetch::Key(table, key) => {
                     let Some(key) = key.take() else { return Ok(None) };
