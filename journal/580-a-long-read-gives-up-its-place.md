@@ -32,4 +32,13 @@ The polls without a place are bounded by the queries' memory, one for each 16 MB
 
 ## Figures
 
-FIGURES
+Two connections read by key beside twelve that read 3,000 rows each, of 400,000. Both servers had the same three cores of a very busy machine (load 100 to 180), and
+the build was the quick one. Every thread was at the lowest priority, so the pools' priorities had no effect. Times are in ms.
+
+| | Mean | p99 | The standby's mean | Ratio |
+|---|--:|--:|--:|--:|
+| Before | 11.7 | 56 | 0.31 | 38 |
+| Turns, and giving up the place | 35.7 | 129 | 0.20 | 183 |
+| **A third pool,** in two runs | 0.22, 0.11 | 4.5, 0.9 | 0.16, 0.23 | 1.4, 0.5 |
+
+Beside a runaway report, a cross join, the ratio was 1.1 before and after. Lag beside it, and reads that wait for a disk, were not measured.
