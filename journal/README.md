@@ -172,6 +172,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [420](420-a-third-plan.md) A third plan, and three differences that stay
 - [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
 - [511](511-four-crates-of-sql.md) Four crates of SQL, and one walk
+- [580](580-a-long-read-gives-up-its-place.md) A long read gives up its place
 
 ## Memory
 
@@ -279,6 +280,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
 - [530](530-counting-after-cluster.md) Counting a table after `CLUSTER`
+- [540](540-patches-of-the-mirror.md) The mirror gets patches, and resumes
+- [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
