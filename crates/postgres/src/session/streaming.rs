@@ -10,9 +10,11 @@ use freshet_types::settings::DatabaseSettings;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::Session;
 use super::copy_meter::CopyMeter;
 use super::feed::Feed;
 use super::proofs::Proofs;
+use super::protecting;
 use super::translation::Translation;
 use crate::Result;
 use crate::catalog::mirror::Mirrored;
@@ -32,8 +34,9 @@ impl Translation<'_> {
         mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
         let (session, mailbox, passed) = (self.session, self.mailbox, self.translator.log.source_position().passed);
+        let Session { source, status, has_failed_over, .. } = session;
         tokio::select! {
-            never = mailbox.receipts.run(&session.source, &session.status.slot, passed, &mailbox.filled) => match never {},
+            never = mailbox.receipts.run(source, &status.slot, passed, &mailbox.filled, *has_failed_over) => match never {},
             ended = self.follow(feed, arrived, probed, changed_settings, mirrored) => ended,
         }
     }
@@ -139,10 +142,7 @@ impl Translation<'_> {
                 has_inherited = false;
                 translator.log.catalog_mut().kept_off_before.forget_columns();
             }
-            let excluded_tables = &session.source.seen.excluded_tables;
-            if excluded_tables.has_news() {
-                excluded_tables.save_in(&mut translator.log.catalog_mut().kept_off_before);
-            }
+            protecting::save_judgements(&session.source, &mut translator.log);
             proofs.tend(&mut translator.log, &mut outlet.sql).await?;
             translator.log.commit_catalog();
             outlet.send_unless_empty(&mut translator.log).await?;
