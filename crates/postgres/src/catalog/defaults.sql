@@ -39,8 +39,10 @@ WITH assigned AS (
     UNION ALL
     SELECT name, value FROM chosen WHERE role = 0 AND (name ~ '[.]' OR name NOT IN (SELECT name FROM pg_settings))
     UNION ALL
-    -- It decides what `%` finds, and is no secret, as other names with a dot in the server's files may be.
-    SELECT name, value FROM (VALUES ('pg_trgm.similarity_threshold')) AS it (name), current_setting(name, true) AS value
+    -- These decide what `%` and its kin find, and are no secret, as other names with a dot in the server's files may be.
+    SELECT name, value FROM (
+        VALUES ('pg_trgm.similarity_threshold'), ('pg_trgm.word_similarity_threshold'), ('pg_trgm.strict_word_similarity_threshold')
+    ) AS it (name), current_setting(name, true) AS value
     WHERE value <> '' AND name NOT IN (
         SELECT lower(name) FROM chosen WHERE role IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
     )

@@ -8,7 +8,8 @@ WITH trees (tree) AS (
 ), filed (name) AS (
     $FILED
 ), candidates (name) AS (
-    SELECT name FROM pg_settings UNION TABLE filed UNION VALUES ('pg_trgm.similarity_threshold')
+    SELECT name FROM pg_settings UNION TABLE filed
+    UNION VALUES ('pg_trgm.similarity_threshold'), ('pg_trgm.word_similarity_threshold'), ('pg_trgm.strict_word_similarity_threshold')
     -- A stored call of current_setting has its constant as a list of bytes, the first four being a length.
     UNION SELECT (SELECT string_agg(chr(byte), '') FROM unnest(bytes[5:]) AS byte WHERE byte BETWEEN 1 AND 127)
     FROM trees, regexp_matches(tree::text, ':funcid (?:2077|3294) [^{]*\{CONST [^[]*\[ ([-0-9 ]+) \]', 'g') AS found,

@@ -318,9 +318,11 @@ fn label_type(subject: &Typed, labels: &[Typed]) -> SqlResult<Type> {
 /// The arguments of a function of text search, if the first is `'english'::regconfig`, without that cast.
 /// Those functions know a configuration by its name, and so need no catalog.
 fn with_configuration_by_name(function: &str, arguments: &[FunctionArg]) -> Option<Vec<FunctionArg>> {
-    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Cast { expr, data_type, .. })), text] = arguments else {
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Cast { expr, data_type, .. })), rest @ ..] = arguments
+    else {
         return None;
     };
-    let is_meant = function.contains("to_ts") && super::system_type(data_type) == Some(Type::Oid(OidKind::Config));
-    is_meant.then(|| vec![FunctionArg::Unnamed((**expr).clone().into()), text.clone()])
+    let takes_one = function.contains("to_ts") && rest.len() == 1 || function == "ts_headline" && rest.len() >= 2;
+    let is_meant = takes_one && super::system_type(data_type) == Some(Type::Oid(OidKind::Config));
+    is_meant.then(|| [&[FunctionArg::Unnamed((**expr).clone().into())], rest].concat())
 }

@@ -8,6 +8,7 @@ use freshet_types::routine::Routine;
 use freshet_types::{SqlError, SqlResult, Type};
 use freshet_value::known::Known;
 use freshet_value::typing::is_string;
+use sqlparser::ast;
 
 use super::{Binder, Typed};
 use crate::PolymorphicCall;
@@ -39,6 +40,14 @@ fn functions_behind(symbol: &str, types: [Option<Type>; 2]) -> Option<(&'static 
         (Some(Known::Ltree), "||") => ("ltree", &["ltree_addltree", "ltree_addtext", "ltree_textadd"]),
         (Some(Known::Ltree | Known::Lquery), "~") => ("ltree", &["ltq_regex", "ltq_rregex"]),
         (None, "%") if are_strings => ("pg_trgm", &["similarity_op"]),
+        (None, "<%") if are_strings => ("pg_trgm", &["word_similarity_op"]),
+        (None, "%>") if are_strings => ("pg_trgm", &["word_similarity_commutator_op"]),
+        (None, "<<->") if are_strings => ("pg_trgm", &["word_similarity_dist_op"]),
+        (None, "<->>") if are_strings => ("pg_trgm", &["word_similarity_dist_commutator_op"]),
+        (None, "<<%") if are_strings => ("pg_trgm", &["strict_word_similarity_op"]),
+        (None, "%>>") if are_strings => ("pg_trgm", &["strict_word_similarity_commutator_op"]),
+        (None, "<<<->") if are_strings => ("pg_trgm", &["strict_word_similarity_dist_op"]),
+        (None, "<->>>") if are_strings => ("pg_trgm", &["strict_word_similarity_dist_commutator_op"]),
         (None, "<->") if are_strings => ("pg_trgm", &["similarity_dist"]),
         _ => return None,
     })
@@ -88,4 +97,13 @@ impl Binder<'_> {
             Types { routine, view: None, given: &[], polymorphism: Default::default() }.of(oid).ok()
         }))
     }
+}
+
+/// Whether the first argument of a call is a literal that names a dictionary `unaccent`.
+pub(super) fn names_unaccent(call: &ast::Function) -> bool {
+    let ast::FunctionArguments::List(list) = &call.args else { return false };
+    let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(first))) = list.args.first() else { return false };
+    let bare = if let ast::Expr::Cast { expr, .. } = first { &**expr } else { first };
+    let ast::Expr::Value(literal) = bare else { return false };
+    literal.value.clone().into_string().is_some_and(|name| name.rsplit('.').next() == Some("unaccent"))
 }

@@ -129,6 +129,15 @@ impl<'a> Binder<'a> {
         if !is_plain || call.over.is_some() || call.filter.is_some() || !call.within_group.is_empty() {
             return Err(SqlError::unsupported(format_args!("this call of {}", call.name)));
         }
+        if let ([_, text], Some(name @ "unaccent unaccent_dict")) =
+            (&chosen.arguments[..], stand_in(&routine).as_deref())
+        {
+            if !super::extensions::names_unaccent(call) {
+                return Err(SqlError::unsupported("unaccent with any dictionary but its own"));
+            }
+            let text = Typed::new(self.coerce(text.clone(), Type::Text, Coercion::Implicit)?, Type::Text);
+            return self.call_as(name, vec![text], Type::Text);
+        }
         if routine.language == "c" {
             return self.stand_in_call(chosen.choice, chosen.arguments);
         }

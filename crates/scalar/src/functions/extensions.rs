@@ -1,12 +1,14 @@
-//! What the functions in C of `hstore`, `ltree` and `pg_trgm` do. Each is named by its extension and its
+//! What the functions in C of `hstore`, `ltree`, `pg_trgm` and `unaccent` do. Each is named by its extension and its
 //! symbol. The binder gives a call the types that the source declares for it.
 
 use freshet_context::Context;
-use freshet_types::{SqlResult, Type, Value};
+use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::error::{check_length, mistyped};
 use freshet_value::format::parse_text;
 use freshet_value::known::hstore::Hstore;
+use freshet_value::known::unaccent::unaccent;
 use freshet_value::known::{in_known_order, ltree, trigrams};
+use freshet_value::locale::Encoding;
 
 use super::polymorphic::Slot::Any;
 use super::polymorphic::{Polymorphic, function};
@@ -22,6 +24,11 @@ pub struct Threshold {
 impl Threshold {
     /// That of the operator `%`.
     pub const SIMILARITY: Threshold = Threshold { setting: "pg_trgm.similarity_threshold", default: "0.3" };
+
+    /// Those of `<%` and of `<<%`.
+    pub const WORD: Threshold = Threshold { setting: "pg_trgm.word_similarity_threshold", default: "0.6" };
+    pub const STRICT_WORD: Threshold =
+        Threshold { setting: "pg_trgm.strict_word_similarity_threshold", default: "0.5" };
 
     /// The session's value.
     pub fn get(self, context: &Context) -> SqlResult<f64> {
@@ -85,6 +92,17 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     stand_in("pg_trgm similarity", |a| Ok(Value::Float(similarity(a)?.into()))),
     stand_in("pg_trgm similarity_dist", |a| Ok(Value::Float((1.0 - similarity(a)?).into()))),
     stand_in("pg_trgm similarity_op", is_similar),
+    stand_in("pg_trgm word_similarity", word_similarity),
+    stand_in("pg_trgm word_similarity_op", word_similarity),
+    stand_in("pg_trgm word_similarity_commutator_op", word_similarity),
+    stand_in("pg_trgm word_similarity_dist_op", word_similarity),
+    stand_in("pg_trgm word_similarity_dist_commutator_op", word_similarity),
+    stand_in("pg_trgm strict_word_similarity", word_similarity),
+    stand_in("pg_trgm strict_word_similarity_op", word_similarity),
+    stand_in("pg_trgm strict_word_similarity_commutator_op", word_similarity),
+    stand_in("pg_trgm strict_word_similarity_dist_op", word_similarity),
+    stand_in("pg_trgm strict_word_similarity_dist_commutator_op", word_similarity),
+    stand_in("unaccent unaccent_dict", without_accents),
 ];
 
 fn truth(value: bool) -> SqlResult<Value> {
@@ -152,4 +170,27 @@ fn similarity(a: Arguments<'_>) -> SqlResult<f32> {
 
 fn is_similar(a: Arguments<'_>) -> SqlResult<Value> {
     truth(f64::from(similarity(a)?) >= Threshold::SIMILARITY.get(a.context)?)
+}
+
+/// Any of the ten functions of that family, which their names tell apart.
+fn word_similarity(a: Arguments<'_>) -> SqlResult<Value> {
+    let (is_strict, sought) = (a.name.contains("strict"), usize::from(a.name.contains("commutator")));
+    let check = || a.context.interrupt.check();
+    let score = trigrams::word_similarity(a.text(sought)?, a.text(1 - sought)?, is_strict, &a.context.locale, &check)?;
+    match a.returns {
+        Type::Bool => {
+            truth(f64::from(score) >= if is_strict { Threshold::STRICT_WORD } else { Threshold::WORD }.get(a.context)?)
+        }
+        _ => Ok(Value::Float(if a.name.contains("dist") { 1.0 - score } else { score }.into())),
+    }
+}
+
+fn without_accents(a: Arguments<'_>) -> SqlResult<Value> {
+    let locale = &a.context.locale;
+    if locale.overrides.have_altered_text_search("unaccent") {
+        return Err(SqlError::unsupported("the dictionary unaccent, which the source has altered,"));
+    } else if !a.text(0)?.is_ascii() && locale.conventions.encoding != Encoding::Utf8 {
+        return Err(Encoding::refusal("unaccent"));
+    }
+    unaccent(a.text(0)?).map(Value::Text)
 }

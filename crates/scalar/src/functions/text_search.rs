@@ -2,7 +2,7 @@
 
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, Type, Value};
-use freshet_value::known::text_search::{Configuration, DEFAULT_WEIGHTS, Query, Vector, rank};
+use freshet_value::known::text_search::{Configuration, DEFAULT_WEIGHTS, Query, Vector, cover_density, headline, rank};
 use freshet_value::known::{TSQUERY, TSVECTOR, in_known_order};
 
 use super::Arguments;
@@ -13,12 +13,9 @@ const VECTOR: Slot = Opaque(TSVECTOR);
 const QUERY: Slot = Opaque(TSQUERY);
 
 pub(super) static FUNCTIONS: &[Polymorphic] = &[
-    function(
-        "to_tsvector",
-        &[TEXT, TEXT],
-        VECTOR,
-        |a| Ok(Vector::of(configuration(a)?.lexemes(words(a)?)?).to_value()),
-    )
+    function("to_tsvector", &[TEXT, TEXT], VECTOR, |a| {
+        Ok(Vector::of(configuration(a)?.lexemes(words(a)?)?)?.to_value())
+    })
     .optional(1),
     function("to_tsquery", &[TEXT, TEXT], QUERY, |a| Ok(Query::read(words(a)?, Some(configuration(a)?))?.to_value()))
         .optional(1),
@@ -39,11 +36,22 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     function("ts_rank", &[VECTOR, QUERY, INT], Is(Type::Float4), |a| ranked(a, DEFAULT_WEIGHTS, 0)).optional(1),
     function("ts_rank", &[ArrayOf(Type::Float4), VECTOR, QUERY, INT], Is(Type::Float4), |a| ranked(a, weights(a)?, 1))
         .optional(1),
+    function("ts_rank_cd", &[VECTOR, QUERY, INT], Is(Type::Float4), |a| ranked(a, DEFAULT_WEIGHTS, 0)).optional(1),
+    function("ts_rank_cd", &[ArrayOf(Type::Float4), VECTOR, QUERY, INT], Is(Type::Float4), |a| {
+        ranked(a, weights(a)?, 1)
+    })
+    .optional(1),
+    function("ts_headline", &[TEXT, QUERY, TEXT], TEXT, |a| marked(a, default_configuration(a)?, 0)).optional(1),
+    function("ts_headline", &[TEXT, TEXT, QUERY, TEXT], TEXT, |a| {
+        marked(a, Configuration::named(a.text(0)?, &a.context.locale)?, 1)
+    })
+    .optional(1),
+    function("numnode", &[QUERY], INT, |a| Ok(Value::Int(query(a, 0)?.nodes() as i64))),
 ];
 
 /// PostgreSQL takes a literal before `@@ query` for a text, and not for a vector. So this must come first.
 pub(super) static OF_TEXT: &[Polymorphic] = &[function("@@", &[TEXT, QUERY], BOOL, |a| {
-    query(a, 1)?.matches(&Vector::of(default_configuration(a)?.lexemes(a.text(0)?)?)).map(Value::Bool)
+    Ok(Value::Bool(query(a, 1)?.matches(&Vector::of(default_configuration(a)?.lexemes(a.text(0)?)?)?)))
 })];
 
 /// The first of two arguments, or else the session's default.
@@ -68,7 +76,7 @@ fn query(a: Arguments<'_>, index: usize) -> SqlResult<Query> {
 }
 
 fn matches(query: &Query, stored: &str) -> SqlResult<Value> {
-    query.matches(&query.relevant_part(stored)?).map(Value::Bool)
+    Ok(Value::Bool(query.matches(&query.relevant_part(stored)?)))
 }
 
 fn plain_query(a: Arguments<'_>, is_phrase: bool) -> SqlResult<Value> {
@@ -87,14 +95,19 @@ fn weights(a: Arguments<'_>) -> SqlResult<[f32; 4]> {
 /// The vector is the argument at `first`.
 fn ranked(a: Arguments<'_>, weights: [f32; 4], first: usize) -> SqlResult<Value> {
     let normalization = if a.values.len() > first + 2 { a.integer(first + 2)? } else { 0 };
-    Ok(Value::Float(
-        rank(
-            weights,
-            &vector(a, first)?,
-            &query(a, first + 1)?,
-            normalization,
-            a.context.locale.conventions.major_version,
-        )?
-        .into(),
-    ))
+    let query = query(a, first + 1)?;
+    // Only a normalization needs the lexemes that the query lacks. Without any, the rank is not that of an empty vector.
+    let part = (normalization == 0).then(|| query.relevant_part(in_known_order(a.text(first)?, &a.context.locale)?));
+    let vector = part.transpose()?.filter(|part| part.lexemes() > 0).map_or_else(|| vector(a, first), Ok)?;
+    let rank = match a.name {
+        "ts_rank" => rank(weights, &vector, &query, normalization, a.context.locale.conventions.major_version)?,
+        _ => cover_density(weights, &vector, &query, normalization, &|| a.context.interrupt.check())?,
+    };
+    Ok(Value::Float(rank.into()))
+}
+
+/// `ts_headline`, whose text is the argument at `first`.
+fn marked(a: Arguments<'_>, configuration: Configuration<'_>, first: usize) -> SqlResult<Value> {
+    let (query, options) = (query(a, first + 1)?, a.text_or(first + 2, "")?);
+    headline(configuration, a.text(first)?, &query, options, &|| a.context.interrupt.check()).map(Value::Text)
 }

@@ -39,6 +39,7 @@ pub fn is_same_everywhere(node: &Expr, locale: &Locale) -> bool {
         Expr::Generic(call, _) => call.returns != Type::Text || call.types.iter().all(prints_alike),
         // A range is held in UTC.
         Expr::Polymorphic(call, _) if call.function.name == "tstzrange" => true,
+        Expr::Polymorphic(call, _) if call.function.name.starts_with("unaccent") => false,
         // With one argument, these take the session's configuration.
         Expr::Polymorphic(call, _) if call.function.name.contains("to_ts") && call.types.len() == 1 => false,
         Expr::Polymorphic(call, _) => call.types.iter().all(prints_alike) && !varies(&call.returns),

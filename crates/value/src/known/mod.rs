@@ -9,6 +9,7 @@ pub mod position;
 pub mod range;
 pub mod text_search;
 pub mod trigrams;
+pub mod unaccent;
 
 use freshet_types::row::Field;
 use freshet_types::{Interned, OpaqueType, SqlResult, Times, Type, TypeName, Value, key};

@@ -193,7 +193,9 @@ impl Matcher<'_> {
 
 /// The function that gives the same result for exchanged operands, where that is known.
 fn commuted(name: &str) -> Option<&str> {
-    const PAIRS: [[&str; 2]; 5] = [
+    const PAIRS: [[&str; 2]; 7] = [
+        ["pg_trgm word_similarity_op", "pg_trgm word_similarity_commutator_op"],
+        ["pg_trgm strict_word_similarity_op", "pg_trgm strict_word_similarity_commutator_op"],
         ["@>", "<@"],
         ["<<", ">>"],
         ["<<=", ">>="],
@@ -231,6 +233,8 @@ fn operator_named(name: &str, tokens: Tokens, collation: Option<usize>) -> Optio
         (Trigrams, "~*") => Operator::Regex { flags: "i", collation },
         (Trigrams, "matches each") => Operator::EachPattern { collation },
         (Trigrams, "pg_trgm similarity_op") => Operator::Resembles(Threshold::SIMILARITY),
+        (Trigrams, "pg_trgm word_similarity_commutator_op") => Operator::Resembles(Threshold::WORD),
+        (Trigrams, "pg_trgm strict_word_similarity_commutator_op") => Operator::Resembles(Threshold::STRICT_WORD),
         _ => return None,
     })
 }

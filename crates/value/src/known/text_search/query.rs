@@ -1,9 +1,7 @@
 //! `tsquery`: a condition on a document's lexemes, as in `'fat' & ( 'cat':* | !'rat' )`.
 
-use std::collections::BTreeSet;
-
 use freshet_types::index::Wanted;
-use freshet_types::{SqlError, SqlResult, Value};
+use freshet_types::{SqlResult, Value};
 
 use super::vector::{Vector, quoted};
 
@@ -34,13 +32,6 @@ pub(super) enum Connective {
     Phrase(u32),
 }
 
-/// Where a part of a phrase matches.
-struct Matches {
-    ends: BTreeSet<u32>,
-    /// From its first lexeme to its last.
-    width: u32,
-}
-
 impl Connective {
     pub(super) fn priority(self) -> u8 {
         match self {
@@ -61,16 +52,22 @@ impl Query {
         Value::Text(self.0.as_ref().map(|node| node.printed(0)).unwrap_or_default())
     }
 
-    /// The operator `@@`.
-    pub fn matches(&self, vector: &Vector) -> SqlResult<bool> {
-        self.0.as_ref().map_or(Ok(false), |node| node.holds(vector))
-    }
-
     /// The part of a stored vector that has the query's words.
     pub fn relevant_part(&self, stored: &str) -> SqlResult<Vector> {
+        let words = self.words();
+        Vector::part_of(stored, |lexeme| words.iter().any(|word| word.stands_for(lexeme)))
+    }
+
+    /// The query's words, from left to right.
+    pub(super) fn words(&self) -> Vec<&Word> {
         let mut words = Vec::new();
         self.0.iter().for_each(|root| root.words(&mut words));
-        Vector::part_of(stored, |lexeme| words.iter().any(|word| word.stands_for(lexeme)))
+        words
+    }
+
+    /// `numnode`.
+    pub fn nodes(&self) -> usize {
+        self.0.as_ref().map_or(0, Node::count)
     }
 
     /// What every matching vector has. `of_word` is given a lexeme, and whether it is a prefix.
@@ -91,7 +88,7 @@ impl Word {
         if self.is_prefix { lexeme.starts_with(&self.lexeme) } else { lexeme == self.lexeme }
     }
 
-    fn takes(&self, weight: u8) -> bool {
+    pub(super) fn takes(&self, weight: u8) -> bool {
         self.weights == 0 || self.weights & 1 << weight != 0
     }
 }
@@ -131,44 +128,16 @@ impl Node {
         }
     }
 
-    fn holds(&self, vector: &Vector) -> SqlResult<bool> {
-        Ok(match self {
-            Node::Word(word) => vector
-                .find(&word.lexeme, word.is_prefix)
-                .any(|it| it.is_empty() || it.values().any(|&it| word.takes(it))),
-            Node::Not(inner) => !inner.holds(vector)?,
-            Node::Both(Connective::Or, sides) => sides[0].holds(vector)? || sides[1].holds(vector)?,
-            Node::Both(Connective::And, sides) => sides[0].holds(vector)? && sides[1].holds(vector)?,
-            Node::Both(..) | Node::Stop => !self.places(vector)?.ends.is_empty(),
-        })
-    }
-
-    /// See PostgreSQL's `TS_phrase_execute`, of which this is the part that needs no special rule.
-    fn places(&self, vector: &Vector) -> SqlResult<Matches> {
-        let refusal =
-            || SqlError::unsupported("a phrase of anything but words and choices of words, or in a stripped tsvector,");
-        let (connective, left, right) = match self {
-            Node::Word(word) if vector.find(&word.lexeme, word.is_prefix).all(|positions| !positions.is_empty()) => {
-                let found =
-                    vector.find(&word.lexeme, word.is_prefix).flatten().filter(|(_, weight)| word.takes(**weight));
-                return Ok(Matches { ends: found.map(|(&at, _)| at).collect(), width: 0 });
-            }
-            Node::Both(connective, sides) => (connective, sides[0].places(vector)?, sides[1].places(vector)?),
-            _ => return Err(refusal()),
-        };
-        match connective {
-            Connective::Or if left.width == right.width => Ok(Matches { ends: &left.ends | &right.ends, ..left }),
-            Connective::Phrase(distance) => {
-                let ends =
-                    left.ends.iter().map(|end| end + distance + right.width).filter(|end| right.ends.contains(end));
-                Ok(Matches { ends: ends.collect(), width: left.width + distance + right.width })
-            }
-            _ => Err(refusal()),
+    fn count(&self) -> usize {
+        match self {
+            Node::Word(_) | Node::Stop => 1,
+            Node::Not(inner) => 1 + inner.count(),
+            Node::Both(_, sides) => 1 + sides[0].count() + sides[1].count(),
         }
     }
 
     /// Adds every word within the node to `all`.
-    pub(super) fn words<'a>(&'a self, all: &mut Vec<&'a Word>) {
+    fn words<'a>(&'a self, all: &mut Vec<&'a Word>) {
         match self {
             Node::Word(word) => all.push(word),
             Node::Not(inner) => inner.words(all),

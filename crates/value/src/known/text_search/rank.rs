@@ -19,8 +19,7 @@ pub fn rank(
     major_version: u32,
 ) -> SqlResult<f32> {
     let Some(root) = query.0.as_ref().filter(|_| vector.lexemes() > 0) else { return Ok(0.0) };
-    let mut words = Vec::new();
-    root.words(&mut words);
+    let mut words = query.words();
     words.sort_by_key(|word| (&word.lexeme, word.is_prefix));
     words.dedup_by_key(|word| (&word.lexeme, word.is_prefix));
     if words.windows(2).any(|pair| pair[0].lexeme == pair[1].lexeme) {
@@ -29,7 +28,7 @@ pub fn rank(
     let needs_all = matches!(root, Node::Both(Connective::And | Connective::Phrase(_), _)) && words.len() > 1;
     let mut rank =
         if needs_all { by_distance(weights, vector, &words) } else { by_count(weights, vector, &words, major_version) };
-    let (length, lexemes) = (vector.0.values().map(|it| it.len().max(1)).sum::<usize>(), vector.lexemes());
+    let (length, lexemes) = (vector.length(), vector.lexemes());
     let by_logarithm = |rank: f32, count: usize| (f64::from(rank) / ((count as f64 + 1.0).ln() / 2_f64.ln())) as f32;
     for bit in [1, 2, 8, 16, 32].into_iter().filter(|bit| normalization & bit != 0) {
         rank = match bit {

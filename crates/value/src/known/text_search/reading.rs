@@ -5,9 +5,12 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use super::query::{Connective, Node, Query, Word};
 use super::vector::{POSITION_MAX, take_lexeme, weight_of};
 use super::words::Configuration;
+use crate::known::letters::Letters;
 
 /// A query's tree is walked by recursion, and may be as deep as its text is long.
 const TEXT_BYTES_MAX: usize = 4096;
+/// PostgreSQL fails with not many more.
+const NEGATIONS_MAX: usize = 28;
 
 struct Reader<'a> {
     text: &'a str,
@@ -40,40 +43,47 @@ impl Query {
         Ok(Query(clean(lexemes_of(&plain(checked(text)?), is_phrase, configuration)?).node))
     }
 
-    /// `websearch_to_tsquery`, which knows quotes, `or` and a leading minus.
+    /// `websearch_to_tsquery`, which knows quotes, `or` and a leading minus. See `gettoken_query_websearch`.
     pub fn of_web_search(text: &str, configuration: Configuration<'_>) -> SqlResult<Query> {
-        let refusal = || SqlError::unsupported(format_args!("the search \"{text:.80}\""));
-        let (mut rest, mut choices) = (checked(text)?.trim_ascii(), vec![Vec::new()]);
-        while !rest.is_empty() {
-            let (is_negated, after_sign) = (rest.starts_with('-'), rest.strip_prefix('-').unwrap_or(rest));
-            let (term, after) = match after_sign.strip_prefix('"') {
-                Some(quoted) => quoted.split_once('"').ok_or_else(refusal)?,
-                None => after_sign.split_at(
-                    after_sign.find(|it: char| it.is_ascii_whitespace() || it == '"').unwrap_or(after_sign.len()),
-                ),
+        let letters = Letters::of(checked(text)?, configuration.locale)?;
+        let has_wide_spaces = configuration.locale.conventions.major_version < 18;
+        let is_space = |it: char| letters.is_space(it) && (it.is_ascii() || has_wide_spaces);
+        let is_ignored = |it: char| is_space(it) || "!&|()<".contains(it);
+        let (mut rest, mut choices, mut terms) = (text, Vec::new(), Vec::new());
+        loop {
+            let operand = rest.trim_start_matches(|it| it == '-' || is_ignored(it));
+            let negations = rest[..rest.len() - operand.len()].matches('-').count();
+            let term;
+            (term, rest) = match operand.strip_prefix('"') {
+                Some(quoted) => quoted.split_once('"').unwrap_or((quoted, "")),
+                None => {
+                    let end = operand.char_indices().skip(1).find(|&(_, it)| is_ignored(it) || matches!(it, '"' | ':'));
+                    operand.split_at(end.map_or(operand.len(), |(at, _)| at))
+                }
             };
-            let (is_bare, terms) = (!after_sign.starts_with('"'), choices.last_mut().expect("there is always one"));
-            rest = after.trim_ascii_start();
-            let may_be_or = term.get(..2).is_some_and(|it| it.eq_ignore_ascii_case("or"))
-                && !term[2..].starts_with(char::is_alphanumeric);
-            if is_bare
-                && (term.is_empty()
-                    || term.starts_with('-')
-                    || term.contains(['!', '&', '|', '(', ')', '<', ':'])
-                    || may_be_or && term.len() > 2)
-            {
-                return Err(refusal());
-            } else if is_bare && may_be_or && !is_negated && !terms.is_empty() && !rest.is_empty() {
-                choices.push(Vec::new());
-            } else {
-                let node = lexemes_of(&plain(term), true, configuration)?;
-                terms.push(if is_negated { Node::Not(node.into()) } else { node });
+            if negations > NEGATIONS_MAX {
+                return Err(SqlError::unsupported("a search with so many minus signs in a row"));
             }
+            terms.push(
+                (0..negations).fold(lexemes_of(&plain(term), true, configuration)?, |node, _| Node::Not(node.into())),
+            );
+            rest = rest.trim_start_matches(is_ignored);
+            // `or` needs something after the character that ends it.
+            let mut after_or =
+                rest.get(2..).filter(|_| rest[..2].eq_ignore_ascii_case("or")).unwrap_or_default().chars();
+            let is_or = match after_or.next() {
+                Some(end) => !"-_".contains(end) && !letters.is_in_word(end)? && !after_or.all(is_space),
+                None => false,
+            };
+            if is_or || rest.is_empty() {
+                choices.extend(terms.drain(..).reduce(|left, right| Connective::And.of(left, right)));
+            }
+            if rest.is_empty() {
+                let whole = choices.into_iter().reduce(|left, right| Connective::Or.of(left, right));
+                return Ok(Query(whole.and_then(|node| clean(node).node)));
+            }
+            rest = if is_or { &rest[2..] } else { rest };
         }
-        let all = choices
-            .into_iter()
-            .filter_map(|terms| terms.into_iter().reduce(|left, right| Connective::And.of(left, right)));
-        Ok(Query(all.reduce(|left, right| Connective::Or.of(left, right)).and_then(|node| clean(node).node)))
     }
 }
 
@@ -91,8 +101,10 @@ fn plain(text: &str) -> Word {
 
 /// What a word of a query stands for: its lexemes, as a phrase or else all in any order.
 fn lexemes_of(word: &Word, is_phrase: bool, configuration: Configuration<'_>) -> SqlResult<Node> {
-    let nodes =
-        configuration.lexemes(&word.lexeme)?.into_iter().map(|(lexeme, at)| (Node::Word(Word { lexeme, ..*word }), at));
+    let nodes = configuration
+        .lexemes(&word.lexeme)?
+        .into_iter()
+        .map(|(lexeme, at)| (Node::Word(Word { lexeme: lexeme.into(), ..*word }), at));
     let join = |(left, before), (right, at)| {
         (if is_phrase { Connective::Phrase(at - before) } else { Connective::And }.of(left, right), at)
     };
@@ -120,7 +132,7 @@ fn clean(node: Node) -> Cleaned {
         (Connective::Phrase(distance), None, node) => (node, [left.gaps[0] + distance + right.gaps[0], right.gaps[1]]),
         (Connective::Phrase(distance), node, None) => (node, [left.gaps[0], left.gaps[1] + distance + right.gaps[1]]),
         (_, Some(first), Some(second)) => (Some(connective.of(first, second)), [0; 2]),
-        (_, None, None) => (None, [0; 2]),
+        (_, None, None) => (None, [left.gaps[0].max(right.gaps[0]); 2]),
         (_, None, node) => (node, right.gaps),
         (_, node, None) => (node, left.gaps),
     };
@@ -129,6 +141,9 @@ fn clean(node: Node) -> Cleaned {
 
 impl Reader<'_> {
     fn syntax_error(&self) -> SqlError {
+        if self.text.contains(|it: char| it.is_whitespace() && !it.is_ascii_whitespace()) {
+            return SqlError::unsupported("a tsquery with an unusual space");
+        }
         SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error in tsquery: \"{}\"", self.text))
     }
 

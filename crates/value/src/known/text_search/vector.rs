@@ -11,6 +11,8 @@ use crate::error::mistyped;
 pub(super) const POSITION_MAX: u32 = 16_383;
 /// PostgreSQL drops a lexeme's further positions, from about here on.
 const POSITIONS_MAX: usize = 255;
+/// PostgreSQL cannot hold a vector that is much larger.
+const BYTES_MAX: usize = (1 << 20) - 1;
 /// A longer lexeme is an error there.
 pub(super) const LEXEME_BYTES_MAX: usize = 2046;
 
@@ -105,15 +107,25 @@ impl Vector {
     }
 
     /// The vector of some lexemes, which come in the order of their positions.
-    pub fn of(lexemes: Vec<(String, u32)>) -> Vector {
-        let mut vector = Vector::default();
+    pub fn of(lexemes: Vec<(Cow<'_, str>, u32)>) -> SqlResult<Vector> {
+        let (mut vector, mut bytes) = (Vector::default(), 0);
         for (lexeme, position) in lexemes {
-            let positions = vector.0.entry(lexeme).or_default();
-            if positions.len() < POSITIONS_MAX {
+            let (length, positions) = (lexeme.len(), vector.0.entry(lexeme.into_owned()).or_default());
+            bytes += if positions.is_empty() { length + 3 } else { 0 };
+            if positions.len() < POSITIONS_MAX && !positions.contains_key(&POSITION_MAX) {
                 add(positions, position, 0);
+                bytes += 2;
+            }
+            if bytes > BYTES_MAX {
+                return Err(SqlError::unsupported("a tsvector of a megabyte"));
             }
         }
-        vector
+        Ok(vector)
+    }
+
+    /// How many positions it has. A lexeme with none counts as one.
+    pub(super) fn length(&self) -> usize {
+        self.0.values().map(|it| it.len().max(1)).sum()
     }
 
     /// The stored value.

@@ -11,6 +11,8 @@ by_title: 'title SIMILAR TO %L', '%(' || a_word() || '|cats)%'
 by_upper_title: 'upper(title::text) LIKE upper(%L)', '%' || a_word() || '%'
 by_body: 'body %% %L', plain_text(3)
 by_body: '%L %% body AND body LIKE %L', plain_text(2), '%' || a_word() || '%'
+by_body: '%L %s body', a_word() || pick('¦x¦ cat'), pick('<%¦<<%')
+by_title: 'title %s %L', pick('%¦%>¦%>>'), a_text(2)
 by_body_words: 'to_tsvector(''english'', body) @@ websearch_to_tsquery(''english'', %L)', a_word() || pick(' ¦ or ¦ -') || a_word()
 by_body_words: 'to_tsvector(''english''::regconfig, body) @@ plainto_tsquery(''english'', %L)', pick('filler¦the¦filler cats')
 by_words: 'words @@ to_tsquery(''simple'', %L)', a_word() || pick('¦:*¦:A¦:B') || pick(' & ¦ | ¦ <-> ¦ & !¦ | !') || a_word()

@@ -11,6 +11,7 @@ mod known_types;
 mod partitions;
 mod routines;
 mod short_plans;
+mod text_search;
 
 use freshet_net::status::Role;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
