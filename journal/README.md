@@ -100,6 +100,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [344](344-reading-the-index-alone.md) Reading the index alone
 - [345](345-what-a-short-query-costs.md) What a short query costs
 - [590](590-tokens-for-search.md) Tokens for search, ranges and BRIN
+- [592](592-fewer-rows-fetched.md) Fewer rows fetched: intersections, and `INCLUDE`
 
 ## The primary
 

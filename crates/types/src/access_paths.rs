@@ -10,7 +10,7 @@ use crate::sorted_bounds::SortedBounds;
 use crate::{Type, Value};
 
 /// One of the source's valid indexes. It covers only the table's own rows, and not those of tables
-/// that inherit from it. Its `INCLUDE` columns are not listed.
+/// that inherit from it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceIndex {
     /// It stays when the index or its columns are renamed.
@@ -25,6 +25,9 @@ pub struct SourceIndex {
     pub keys: Vec<KeyPart>,
     /// The condition, as SQL, that the rows of a partial index meet.
     pub predicate: Option<String>,
+    /// The [numbers](crate::Table::column_numbers) of the columns after `INCLUDE`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub included: Vec<i16>,
 }
 
 /// One part of the key of an index, or of a partitioned table.

@@ -155,6 +155,8 @@ pub struct Probe {
     pub order: Order,
     /// What the entries of a row must meet together. Only [`Probe::of_tokens`] sets it.
     pub wanted: Option<Wanted>,
+    /// Rows that fail this may be left out, so that they need not be fetched.
+    pub sieve: Option<Sieve>,
     /// If so, a row may come with an empty key, [restored](Index::restore) from its entry alone.
     pub needs_no_keys: bool,
 }
@@ -163,6 +165,19 @@ impl Probe {
     /// Asks an inverted index for the rows whose entries meet `wanted`, in no order.
     pub fn of_tokens(wanted: Wanted) -> Probe {
         Probe { ranges: vec![EntryRange::default()], wanted: Some(wanted), ..Probe::default() }
+    }
+}
+
+/// A condition on another index of the same table, which the reader asks of each row anyway.
+#[derive(Clone)]
+pub struct Sieve {
+    pub index: Arc<dyn Index>,
+    pub wanted: Wanted,
+}
+
+impl std::fmt::Debug for Sieve {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Sieve").field(&self.index.id()).field(&self.wanted).finish()
     }
 }
 

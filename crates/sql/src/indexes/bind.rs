@@ -9,7 +9,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use freshet_types::access_paths::{KeyPart, KeyValue, SourceIndex};
-use freshet_types::index::IndexId;
+use freshet_types::index::{Index, IndexId};
 use freshet_types::{Column, SqlError, SqlResult, Table, Type, Value};
 use freshet_value::compare::ValueSet;
 use freshet_value::format::type_oid;
@@ -22,6 +22,7 @@ use freshet_value::typing::{element_type, is_string};
 use sha2::{Digest, Sha256};
 use sqlparser::ast;
 
+use super::carried::Carried;
 use super::kept::{KeptIndex, Kind};
 use super::part::{Form, Part, Tokens};
 use super::restore::Origin;
@@ -89,6 +90,8 @@ pub fn bind(
         parts: expressions.parts,
         predicate: expressions.predicate,
         columns,
+        all_places: places.clone(),
+        carried: Carried::default(),
         places,
         missing: inputs.iter().map(|column| column.missing.clone()).collect(),
         sets: Vec::new(),
@@ -99,6 +102,9 @@ pub fn bind(
     let sorted_parts = if kind == Kind::Sorted { &index.parts[..] } else { &[] };
     let origin = |input: usize| Origin::of(input, inputs[input].ty, sorted_parts, &index.predicate, &index.scope(&[]));
     index.origins = (0..inputs.len()).map(origin).collect();
+    if kind == Kind::Sorted && !definition.included.is_empty() {
+        carry(&mut index, definition, table);
+    }
     for source in &expressions.sets {
         let scope = index.scope(&[]);
         let values = match source {
@@ -109,6 +115,30 @@ pub fn bind(
         index.sets.push(ValueSet::new(values?));
     }
     Ok(index)
+}
+
+/// Has the index carry the columns of its INCLUDE, and those of its key that an entry does not tell.
+fn carry(index: &mut KeptIndex, definition: &SourceIndex, table: &Table) {
+    let mut digest = Sha256::new().chain_update(index.id.0.to_be_bytes());
+    for (column, number) in table.columns.iter().zip(table.column_numbers()) {
+        let is_key = definition.keys.iter().any(|key| key.value == KeyValue::Column(number));
+        let place = number as usize - 1;
+        if (is_key || definition.included.contains(&number))
+            && column.computed.is_none()
+            && !index.can_restore(&[place])
+        {
+            digest.update(format!("{:?}\n", (place, type_oid(column.ty), &column.missing)));
+            index.carried.0.push((place, column.missing.clone()));
+            index.all_places.push(place);
+        }
+    }
+    index.all_places.sort_unstable();
+    index.all_places.dedup();
+    index.id = id_of(digest);
+}
+
+fn id_of(digest: Sha256) -> IndexId {
+    IndexId(u128::from_be_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes")))
 }
 
 /// Whether values that are equal in `ty` are sure to be so by the key's operator class.
@@ -226,7 +256,7 @@ impl Expressions {
         for collation in collations.into_iter().filter_map(|number| locale.collations.numbered(number)) {
             add(&(collation.definition(), collation.sort_key(COLLATION_SAMPLE).ok()));
         }
-        IndexId(u128::from_be_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes")))
+        id_of(digest)
     }
 }
 

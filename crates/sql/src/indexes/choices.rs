@@ -103,7 +103,15 @@ impl FromStr for AddedIndex {
             schema: schema.to_owned(),
             whole_name: (!table.table.contains('*')).then(|| TableName::new(schema, &*table.table).to_string()),
             table: table.table.parse()?,
-            definition: SourceIndex { oid: ADDED_OID, name, method, is_unique: false, keys, predicate },
+            definition: SourceIndex {
+                oid: ADDED_OID,
+                name,
+                method,
+                is_unique: false,
+                keys,
+                predicate,
+                included: Vec::new(),
+            },
         })
     }
 }

@@ -10,6 +10,7 @@ use freshet_value::compare::ValueSet;
 use freshet_value::locale::Locale;
 use rustc_hash::FxHashSet;
 
+use super::carried::Carried;
 use super::part::Part;
 use super::restore::{Origin, append_nulls};
 use super::statistics::Statistics;
@@ -39,6 +40,9 @@ pub struct KeptIndex {
     pub(super) missing: Vec<Value>,
     /// For each of `columns`, how an entry tells its value, if it does.
     pub(super) origins: Vec<Option<Origin>>,
+    pub(super) carried: Carried,
+    /// Those of `places` and of `carried` together, ascending.
+    pub(super) all_places: Vec<usize>,
     pub(super) sets: Vec<ValueSet>,
     pub(super) context: Arc<Context>,
     pub(super) id: IndexId,
@@ -90,6 +94,10 @@ impl KeptIndex {
         for (number, part) in self.parts.iter().enumerate() {
             part.value.inspect(&scope, |value| self.write_part(number, value, out))??;
         }
+        if !self.carried.0.is_empty() {
+            self.carried.write(row, out.bytes())?;
+            out.end_entry();
+        }
         Ok(())
     }
 
@@ -110,7 +118,7 @@ impl KeptIndex {
             return self.write_tokens(number, value, out);
         }
         part.append_value(value, self.locale(), out.bytes())?;
-        if number + 1 < self.parts.len() {
+        if number + 1 < self.parts.len() || !self.carried.0.is_empty() {
             out.end_column();
         } else {
             out.end_entry();
@@ -145,7 +153,7 @@ impl Index for KeptIndex {
     }
 
     fn inputs(&self) -> &[usize] {
-        &self.places
+        &self.all_places
     }
 
     fn entries(&self, row: &[u8], out: &mut Entries) -> Result<(), CannotTell> {
@@ -153,7 +161,7 @@ impl Index for KeptIndex {
     }
 
     fn can_restore(&self, places: &[usize]) -> bool {
-        places.iter().all(|&place| self.origin_at(place).is_some())
+        places.iter().all(|&place| self.origin_at(place).is_some() || self.carried.has(place))
     }
 
     fn restore(&self, entry: &[u8], places: &[usize], row: &mut Vec<u8>) -> bool {
@@ -161,7 +169,8 @@ impl Index for KeptIndex {
         let mut next_place = 0;
         places.iter().all(|&place| {
             append_nulls(place - std::mem::replace(&mut next_place, place + 1), row);
-            self.origin_at(place).and_then(|origin| origin.append(&self.parts, entry, row)).is_some()
+            let restored = self.origin_at(place).and_then(|origin| origin.append(&self.parts, entry, row));
+            restored.or_else(|| self.carried.restore(entry, place, row)).is_some()
         })
     }
 }

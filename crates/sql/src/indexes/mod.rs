@@ -7,9 +7,11 @@
 //! kept      from a row to its entries          statistics   how many rows share a key
 //! node      every table's indexes              state        what an operator is told of each
 //! restore   from an entry back to values       grams, spans the tokens of texts, and of ranges
+//! carried   the columns of INCLUDE
 //! ```
 
 mod bind;
+mod carried;
 mod choices;
 mod detached;
 mod grams;

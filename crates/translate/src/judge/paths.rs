@@ -75,6 +75,7 @@ impl Judging<'_> {
             method: self.view.get::<PgAm>(class.relam)?.amname,
             // A deferrable one is enforced by a trigger, which session_replication_role can switch off.
             is_unique: index.indisunique && index.indimmediate,
+            included: index.indkey.iter().skip(parts.len()).copied().collect(),
             keys: parts,
             predicate,
         })

@@ -2,8 +2,8 @@
 //! sought, so a common key and a rare one may go different ways in one kept plan.
 
 use freshet_types::database::View;
-use freshet_types::index::{Entries, EntryRange, Found, Index, IndexRead, Order, Probe};
-use freshet_types::{SqlResult, key};
+use freshet_types::index::{Entries, EntryRange, Found, Index, IndexRead, Order, Probe, Sieve, Wanted};
+use freshet_types::{KeyRange, SqlResult, key};
 
 use super::budget::too_long;
 use super::path::{Leg, Path, Sequence};
@@ -18,6 +18,10 @@ use crate::scalar::Scope;
 const FEW_ROWS: f64 = 16.0;
 /// How many rows a LIMIT is taken to want.
 const PAGE_ROWS: f64 = 25.0;
+/// So many of an index's entries are listed in the time of one fetch, and no more than the second in all.
+const LISTED_PER_FETCHED: f64 = 25.0;
+const LISTED_ROWS_MAX: f64 = 80_000.0;
+const ROWS_WORTH_INTERSECTING: f64 = 32.0;
 /// A skip scan goes through so many values at most. Finding each is a probe, so it is tried only
 /// if every other path has many rows.
 const SKIPPED_VALUES_MAX: usize = 32;
@@ -78,7 +82,8 @@ impl<'a> Chooser<'a, '_> {
         }
         weighed.sort_by(|(left, _), (right, _)| left.total_cmp(right));
         let mut weighed = weighed.into_iter();
-        let Some((fewest, narrowest)) = weighed.next() else { return self.last_resort() };
+        let Some((fewest, mut narrowest)) = weighed.next() else { return self.last_resort() };
+        self.intersect(&mut narrowest, fewest, weighed.as_slice());
         // An ordered path is taken to have the narrowest one's rows spread evenly among its own.
         let is_sooner =
             |(rows, opened): &(f64, Opened<'_>)| opened.path.is_ordered() && PAGE_ROWS * rows / fewest < fewest;
@@ -86,6 +91,29 @@ impl<'a> Chooser<'a, '_> {
             Some((_, best)) => Choice { best, narrowest: Some(narrowest) },
             None => Choice { best: narrowest, narrowest: None },
         })
+    }
+
+    /// Has a path of so many rows fetch only those that one of the others has too, if listing that one's costs less.
+    fn intersect(&self, opened: &mut Opened<'_>, rows: f64, others: &[(f64, Opened<'_>)]) {
+        let [Read::Probe(_, probe)] = &mut opened.reads[..] else { return };
+        let fetched = if self.way.stops_early && opened.path.is_ordered() { PAGE_ROWS } else { rows };
+        let narrows = |(listed, other): &&(f64, Opened<'_>)| {
+            *listed <= (fetched * LISTED_PER_FETCHED).min(LISTED_ROWS_MAX)
+                && !opened.path.used.includes(other.path.used)
+        };
+        let Some((listed, other)) = others.iter().find(narrows).filter(|_| fetched >= ROWS_WORTH_INTERSECTING) else {
+            return;
+        };
+        let [Read::Probe(search, Probe { ranges, wanted, .. })] = &other.reads[..] else { return };
+        let share = listed / rows_within(self.view, &self.way.table, &KeyRange::default()).max(1.0);
+        if share < 0.5 {
+            let wanted = wanted
+                .clone()
+                .unwrap_or_else(|| Wanted::AtLeast(1, ranges.iter().cloned().map(Wanted::Within).collect()));
+            probe.sieve = Some(Sieve { index: search.index.clone(), wanted });
+            // The two conditions may well go together.
+            opened.rows = Some(rows * share.sqrt());
+        }
     }
 
     fn last_resort(&self) -> SqlResult<Choice<'a>> {

@@ -14,6 +14,7 @@
 mod candidates;
 mod checker;
 mod postings;
+mod sieve;
 mod sources;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ use freshet_types::{Fault, KeyRange, Op, SqlResult, TableId};
 
 use self::candidates::{Candidate, Candidates, Holder, Place, STEPS_FOR_A_VERSION};
 use self::checker::{Checker, Verdict};
+use self::sieve::Passing;
 pub use self::sources::Sources;
 use super::Snapshot;
 use crate::engine::Access;
@@ -91,6 +93,8 @@ struct Open {
     candidates: Candidates,
     checker: Checker,
     entries: Entries,
+    /// What the present probe's sieve lets through.
+    passing: Option<Passing>,
     /// The versions that the present probe has looked at in vain.
     waste: u64,
     /// How many more times the checker's row is to be given.
@@ -120,6 +124,7 @@ impl Prober {
                 candidates,
                 checker,
                 entries: Entries::default(),
+                passing: None,
                 waste: 0,
                 repeats: 0,
                 is_index_only: false,
@@ -254,6 +259,7 @@ impl Open {
         if let Some(wanted) = &probe.wanted {
             self.add_logged(wanted, &mut loose)?;
         }
+        self.passing = probe.sieve.as_ref().and_then(|sieve| Passing::list(&sources, sieve));
         self.candidates.begin(probe, loose.candidates);
         Ok(())
     }
@@ -361,6 +367,10 @@ impl Open {
                 return Ok(false);
             }
             let candidate = self.candidates.present();
+            if self.passing.as_ref().zip(candidate.place).is_some_and(|(passing, place)| !passing.may_have(place)) {
+                self.candidates.steps += 1;
+                continue;
+            }
             if let Some(place) = candidate.place.filter(|_| self.is_index_only && self.candidates.is_certain(probe))
                 && self.checker.surely_shows(place)?
                 && read.index.restore(

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use freshet_store::Snapshot;
 use freshet_types::database::View;
-use freshet_types::index::{CannotTell, Entries, EntryRange, Found, Index, IndexRead, IndexScan, Order, Probe, Wanted};
+use freshet_types::index::{
+    CannotTell, Entries, EntryRange, Found, Index, IndexRead, IndexScan, Order, Probe, Sieve, Wanted,
+};
 use freshet_types::row::Field;
 use freshet_types::{KeyRange, TableId, crc32c};
 use rand::prelude::*;
@@ -26,6 +28,8 @@ pub struct IndexChecks {
     unbuilt: Cell<u64>,
     /// How many rows have come from their entries alone.
     restored: Cell<u64>,
+    /// How many rows a sieve has left out.
+    sifted: Cell<u64>,
 }
 
 /// A value as one of a few numbers, so that many rows share an entry.
@@ -73,7 +77,14 @@ impl IndexChecks {
             Ok(())
         });
         let indexes = vec![on_places(&[0]), on_places(&[2]), two_columns, partial, tokens, failing, long];
-        IndexChecks { indexes, is_damaging, built: Cell::new(0), unbuilt: Cell::new(0), restored: Cell::new(0) }
+        IndexChecks {
+            indexes,
+            is_damaging,
+            built: Cell::new(0),
+            unbuilt: Cell::new(0),
+            restored: Cell::new(0),
+            sifted: Cell::new(0),
+        }
     }
 
     pub fn check(&self, random: &mut StdRng, snapshot: &Snapshot, table: TableId, rows: &Rows) {
@@ -83,12 +94,16 @@ impl IndexChecks {
             let read = IndexRead { index: index.clone(), places: Some([].into()), waste_max: u64::MAX };
             let Some(mut scan) = snapshot.scan_index(table, read) else { return };
             if is_built(snapshot, table, index) { &self.built } else { &self.unbuilt }.update(|count| count + 1);
-            for _ in 0..3 {
+            let other = rows.len() % self.indexes.len();
+            for round in 0..3 {
                 let mut probing = Probing::begin(random, index, &mut *scan, rows.clone());
                 // Some probes are dropped half way.
                 let rows_max = if random.random_bool(0.2) { 2 } else { usize::MAX };
                 probing.go_on(self, &mut *scan, rows_max);
                 probing.repeat_without_keys(self, &mut *scan);
+                if round == 0 {
+                    probing.repeat_with_sieve(self, &mut *scan, &self.indexes[other]);
+                }
             }
         }
     }
@@ -198,6 +213,33 @@ impl Probing {
         }
     }
 
+    /// Makes the probe again, with a sieve for some row's entry in `other`. No row that has that entry may be lost.
+    fn repeat_with_sieve(&self, checks: &IndexChecks, scan: &mut dyn IndexScan, other: &Arc<dyn Index>) {
+        let entries_of = |row: &[u8]| {
+            let mut entries = Entries::default();
+            other.entries(row, &mut entries).map(|()| Vec::from_iter(entries.iter().map(|it| it.bytes.to_vec())))
+        };
+        let Some(entry) = self.all_rows.iter().find_map(|(_, row)| entries_of(row).ok()?.pop()) else { return };
+        let sieve = Sieve { index: other.clone(), wanted: Wanted::entry(entry.clone()) };
+        scan.seek(Probe { sieve: Some(sieve), ..self.probe.clone() });
+        let mut found = Vec::new();
+        loop {
+            match scan.next().unwrap() {
+                Found::Row { key, row } => found.push((key.to_vec(), row.to_vec())),
+                Found::GaveUp => return,
+                Found::End => break,
+            }
+        }
+        let mut expected =
+            Vec::from_iter(self.all_rows.iter().filter(|(_, row)| self.entry_of(row) != Ok(None)).cloned());
+        checks.sifted.update(|count| count + expected.len().abs_diff(found.len()) as u64);
+        for rows in [&mut found, &mut expected] {
+            rows.retain(|(_, row)| entries_of(row).ok().is_none_or(|entries| entries.contains(&entry)));
+        }
+        found.sort();
+        assert_eq!(found, expected, "{:?} through {:?}", self.index.id(), other.id());
+    }
+
     /// Reads at most so many rows. Returns whether the probe has ended, and has been checked.
     fn go_on(&mut self, checks: &IndexChecks, scan: &mut dyn IndexScan, rows_max: usize) -> bool {
         let is_ordered = self.probe.order != Order::Any;
@@ -283,7 +325,7 @@ impl Follower<'_> {
 }
 
 fn simulate(seeds: std::ops::Range<u64>, source: Source) {
-    let (mut tally, mut built, mut unbuilt, mut restored) = (Tally::default(), 0, 0, 0);
+    let (mut tally, mut built, mut unbuilt, mut restored, mut sifted) = (Tally::default(), 0, 0, 0, 0);
     for seed in chosen(seeds) {
         let checks = IndexChecks::new(seed % 11 < 2);
         rig::simulated(seed, async |rig| {
@@ -293,7 +335,9 @@ fn simulate(seeds: std::ops::Range<u64>, source: Source) {
         });
         (built, unbuilt) = (built + checks.built.get(), unbuilt + checks.unbuilt.get());
         restored += checks.restored.get();
+        sifted += checks.sifted.get();
     }
+    assert!(sifted > 0, "no sieve left out a row");
     assert!(restored > 0, "no probe read the index alone");
     eprintln!("{restored} rows came from their entries alone");
     tally.check_all_happened();

@@ -151,3 +151,35 @@ async fn one_replica_may_skip_indexes_and_add_its_own_and_says_what_it_cannot_ke
     let refused = freshet().args(["replica", "--add-index", "CREATE UNIQUE INDEX ON people (city)"]).output();
     assert!(String::from_utf8_lossy(&refused.unwrap().stderr).contains("leave out UNIQUE"));
 }
+
+const PARCELS: &str = "CREATE TABLE parcels (id int PRIMARY KEY, shop int, depot int, driver int, fee numeric, km float8, note text);
+    INSERT INTO parcels SELECT n, n % 3, n % 5, n % 7, round(n % 90 / 4.0, n % 4), n % 3 * -0.0::float8, repeat('é', n % 101)
+    FROM generate_series(1, 42000) n";
+
+/// Either index has more candidates than a short query may fetch.
+#[tokio::test]
+async fn two_indexes_are_intersected_before_rows_are_fetched() {
+    let (pair, query) = (Pair::start().await, "SELECT count(*), sum(fee) FROM parcels WHERE depot = 1 AND driver = 2");
+    pair.change(&format!("{PARCELS}; CREATE INDEX ON parcels (depot); CREATE INDEX ON parcels (driver)")).await;
+    for change in [
+        "UPDATE parcels SET fee = fee + 0.10, driver = 2 WHERE id % 4001 = 0",
+        "DELETE FROM parcels WHERE id % 4003 = 0; INSERT INTO parcels VALUES (0, 1, 1, 2, NULL, 'NaN', NULL)",
+    ] {
+        pair.change(change).await;
+        wait_for(query, async || pair.ends_by_row(query).await.then_some(())).await;
+        pair.compare(query).await;
+    }
+}
+
+#[tokio::test]
+async fn an_index_carries_the_exact_values_of_its_include() {
+    let pair = Pair::start().await;
+    pair.change(&format!("{PARCELS}; CREATE INDEX by_fee ON parcels (fee) INCLUDE (id, km, note)")).await;
+    await_state(&pair.trio.replica, "by_fee", &["ready"]).await;
+    let query = "SELECT id, fee, km, note FROM parcels WHERE fee BETWEEN 2 AND 2.5 ORDER BY id";
+    for change in ["SELECT", "UPDATE parcels SET km = 7 WHERE id % 900 = 8", "DELETE FROM parcels WHERE id % 900 = 9"] {
+        pair.change(change).await;
+        assert!(pair.ends_by_row(query).await);
+        pair.compare(&[query; 3].join("\n")).await;
+    }
+}
