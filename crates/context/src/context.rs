@@ -91,6 +91,13 @@ impl Context {
         Box::new(Context { labels: Some(labels.clone()), ..self.clone() })
     }
 
+    /// The context in which to make a plan that is to outlast DDL on the names that it does not look up.
+    pub fn for_planning(&self) -> Context {
+        let mut context = self.clone();
+        context.locale.overrides = self.locale.overrides.recording();
+        context
+    }
+
     pub fn catalog(&self) -> SqlResult<&Catalog> {
         self.catalog.as_deref().ok_or_else(|| SqlError::unsupported("reading the catalog here"))
     }

@@ -5,6 +5,7 @@
 //! So do the overrides, but only to spare statements from reading them: each checks that they are those of its snapshot.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +13,8 @@ use freshet_log::names::KeptNames;
 use freshet_sql::scalar::truncated;
 use freshet_types::database::{Database, Isolation, View};
 use freshet_types::roles::{SourceRole, SourceRoles};
-use freshet_types::settings::{DatabaseSettings, SourceIdentity};
-use freshet_types::{Lsn, SqlResult};
+use freshet_types::settings::{CollationDefinition, DatabaseSettings, SourceIdentity};
+use freshet_types::{Format, Lsn, SqlResult};
 use freshet_value::locale::{Collations, Encoding, SourceOverrides, TimeZone};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 /// Between two looks at the row, for sessions that have logged in already.
 pub const REFRESH_PERIOD: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub struct SourceDefaults {
     /// A value is `None` if the source would not say.
     pub settings: BTreeMap<String, Option<String>>,
@@ -33,6 +35,9 @@ pub struct SourceDefaults {
     /// `None` until a decoder of this release has connected to the source.
     pub roles: Option<SourceRoles>,
     row: Vec<u8>,
+    /// What `collations` was made of, and a hash of what `utc` was.
+    collation_definitions: Arc<[CollationDefinition]>,
+    zones_digest: u64,
 }
 
 /// Which roles a node binds its logins to.
@@ -87,10 +92,11 @@ impl SourceDefaultsCache {
         let defaults = match cached.take() {
             Some((defaults, _)) if defaults.row == row && defaults.overrides.are_those_of(&*view)? => defaults,
             known => {
-                if known.is_none_or(|(defaults, _)| defaults.row != row) {
+                let known = known.as_ref().map(|(defaults, _)| &**defaults);
+                if known.is_none_or(|defaults| defaults.row != row) {
                     self.role_names.add(&SourceRoles::read_names(&*view)?);
                 }
-                Arc::new(SourceDefaults::read(row, &*view, self.binding)?)
+                Arc::new(SourceDefaults::read(row, &*view, self.binding, known)?)
             }
         };
         Ok(Some(cached.insert((defaults, Instant::now())).0.clone()))
@@ -103,10 +109,23 @@ impl SourceDefaults {
         self.roles.as_ref()?.by_name.get(truncated(name))
     }
 
-    fn read(row: Vec<u8>, view: &dyn View, binding: Binding) -> SqlResult<SourceDefaults> {
+    /// Keeps the zones and the collations that were `known`, if they are the same. Plans are made for those very ones.
+    fn read(
+        row: Vec<u8>,
+        view: &dyn View,
+        binding: Binding,
+        known: Option<&SourceDefaults>,
+    ) -> SqlResult<SourceDefaults> {
+        let overrides = Arc::new(SourceOverrides::read(view)?);
+        if let Some(known) = known.filter(|known| known.row == row) {
+            return Ok(SourceDefaults { overrides, ..known.clone() });
+        }
         let DatabaseSettings { defaults: mut settings, collations, identity, .. } =
             DatabaseSettings::from_main_row(&row)?;
-        let utc = TimeZone::utc_among(DatabaseSettings::read_zones(view)?);
+        let zones = DatabaseSettings::read_zones(view)?;
+        let zones_digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(Format::NEW.encode(&zones));
+        let same_zones = known.filter(|known| known.zones_digest == zones_digest);
+        let same_collations = known.filter(|known| *known.collation_definitions == *collations);
         let roles = match (SourceRoles::read(view)?, binding) {
             (roles, Binding::ToSource) => roles,
             (roles, Binding::AsKept) => Some(roles.unwrap_or_default()),
@@ -115,9 +134,12 @@ impl SourceDefaults {
         Ok(SourceDefaults {
             encoding: settings.remove(Encoding::SETTING).flatten().map_or(Encoding::Utf8, |it| Encoding::named(&it)),
             settings,
-            utc,
-            overrides: SourceOverrides::read(view)?.into(),
-            collations: Collations::of_source(&collations).into(),
+            utc: same_zones.map_or_else(|| TimeZone::utc_among(zones), |known| known.utc.clone()),
+            overrides,
+            collations: same_collations
+                .map_or_else(|| Collations::of_source(&collations).into(), |known| known.collations.clone()),
+            collation_definitions: collations.into(),
+            zones_digest,
             identity: identity.into(),
             roles,
             row,

@@ -1,26 +1,53 @@
-//! Decoded table definitions, shared by all snapshots between one DDL commit and the next.
+//! What snapshots have decoded of the catalog tables, and how much of that outlives a commit which writes those.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
-use freshet_types::memo::Memo;
-use freshet_types::{Change, Fault, Lsn, Op, RefusedColumn, Table, TableState};
-use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use freshet_types::memo::{Memo, ShardId};
+use freshet_types::{Change, Lsn, Op, RefusedColumn, Table, TableState};
+use parking_lot::Mutex;
 
 use crate::snapshot::Copies;
 
-/// Clients choose the names, so only so many that mean nothing are remembered.
-const ABSENT_NAMES_MAX: usize = 4096;
-
-/// Apart from `absent`, it holds only tables that exist, and so is no larger than the catalog.
+/// Is shared by all snapshots between one commit that writes a catalog table and the next.
 #[derive(Default)]
 pub struct Definitions {
-    tables: RwLock<FxHashMap<String, Arc<Table>>>,
-    /// Names that no table has. A search path such as `"$user", public` tries one for each table of each query.
-    absent: RwLock<FxHashSet<String>>,
     pub copies: OnceLock<Copies>,
     pub memo: Memo,
+}
+
+/// What the commits after the last snapshot have written of the catalog tables. Some may not show in the next yet.
+#[derive(Default)]
+pub struct CatalogWrites {
+    /// The last commit that has written any.
+    last: Lsn,
+    /// The last whose keys are not known, as a large transaction's are not.
+    last_unknown: Lsn,
+    /// Each with the last commit that has written a key of it.
+    shards: BTreeMap<ShardId, Lsn>,
+}
+
+impl CatalogWrites {
+    /// Comes before the commit `at` is published. With no `change`, it may have written any key.
+    pub fn note(&mut self, at: Lsn, change: Option<&Change>) {
+        self.last = self.last.max(at);
+        match change.map(|change| ShardId::of(change.table, change.key)) {
+            None => self.last_unknown = self.last_unknown.max(at),
+            Some(Some(shard)) => _ = self.shards.entry(shard).and_modify(|last| *last = at.max(*last)).or_insert(at),
+            Some(None) => {}
+        }
+    }
+
+    /// The definitions for the snapshot at `lsn`, unless it may share those of the one before it, at `last_lsn`.
+    pub fn renew(&mut self, last: &Definitions, last_lsn: Lsn, lsn: Lsn) -> Option<Definitions> {
+        if self.last <= last_lsn {
+            return None;
+        }
+        let are_known = self.last_unknown <= last_lsn;
+        let memo = if are_known { last.memo.after(self.shards.keys().copied()) } else { Memo::default() };
+        self.shards.retain(|_, at| *at > lsn);
+        Some(Definitions { copies: OnceLock::new(), memo })
+    }
 }
 
 /// A table that does not stream, or that has columns which no query may read.
@@ -57,29 +84,5 @@ impl Troubles {
         {
             self.halted.lock().push((table.name, position));
         }
-    }
-}
-
-impl Definitions {
-    pub fn get_or_read(
-        &self,
-        name: &str,
-        read: impl FnOnce() -> Result<Option<Arc<Table>>, Fault>,
-    ) -> Result<Option<Arc<Table>>, Fault> {
-        if let Some(table) = self.tables.read().get(name) {
-            return Ok(Some(table.clone()));
-        }
-        if self.absent.read().contains(name) {
-            return Ok(None);
-        }
-        let Some(table) = read()? else {
-            let mut absent = self.absent.write();
-            if absent.len() == ABSENT_NAMES_MAX {
-                absent.clear();
-            }
-            absent.insert(name.to_owned());
-            return Ok(None);
-        };
-        Ok(Some(self.tables.write().entry(name.to_owned()).or_insert(table).clone()))
     }
 }

@@ -183,7 +183,7 @@ impl Store {
             for change in positioned(*start, changes) {
                 let (position, change) = change?;
                 if change.table.is_catalog() {
-                    shared.visibility.note_catalog_commit(at);
+                    shared.visibility.note_catalog_change(at, &change);
                 }
                 if matches!(change.op, Op::Delete | Op::Decrement) {
                     add_to_estimate(&mut markers, &change, at);

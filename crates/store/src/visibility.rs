@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use freshet_types::{Lsn, TableId, WideRows};
+use freshet_types::{Change, Lsn, TableId, WideRows};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::catalog::Troubles;
+use crate::catalog::{CatalogWrites, Troubles};
 use crate::flush_boundary::FlushBoundary;
 use crate::garbage::{Collector, VersionsSeen};
 use crate::latest::Latest;
@@ -35,8 +35,7 @@ pub struct Visibility {
     /// For each table that has had a move, a commit through which all have been filled in, durably. The table's horizon
     /// does not pass it, since a later move may still need what lies under its old key.
     moves_filled: Mutex<BTreeMap<TableId, Lsn>>,
-    /// The last commit known to write the catalog.
-    catalog_commit: AtomicU64,
+    catalog_writes: Mutex<CatalogWrites>,
     /// The highest position, since the start, of a delete that names its row's new key.
     last_key_change: AtomicU64,
 }
@@ -87,14 +86,20 @@ impl Visibility {
         self.wide_rows.get_or_init(Latest::default).store(Arc::new(rows));
     }
 
+    /// The commit `at` may have written any row of the catalog tables.
     pub fn note_catalog_commit(&self, at: Lsn) {
-        self.catalog_commit.fetch_max(at.0, Ordering::SeqCst);
+        self.catalog_writes.lock().note(at, None);
+    }
+
+    /// The commit `at` has made this change to a catalog table.
+    pub fn note_catalog_change(&self, at: Lsn, change: &Change) {
+        self.catalog_writes.lock().note(at, Some(change));
     }
 
     pub fn publish(&self, lsn: Lsn) {
         let last = self.readers.pin();
-        let is_catalog_unchanged = self.catalog_commit.load(Ordering::SeqCst) <= last.lsn.0;
-        let definitions = if is_catalog_unchanged { last.definitions.clone() } else { Arc::default() };
+        let renewed = self.catalog_writes.lock().renew(&last.definitions, last.lsn, lsn);
+        let definitions = renewed.map_or_else(|| last.definitions.clone(), Arc::new);
         self.readers.publish(SnapshotPin { lsn, definitions });
     }
 }

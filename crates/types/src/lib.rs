@@ -26,6 +26,7 @@ mod labels;
 pub mod memo;
 pub mod mirror;
 pub mod name;
+pub mod name_list;
 pub mod overrides;
 pub mod partial;
 pub mod partitions;

@@ -8,10 +8,13 @@
 //! and views. Until an index covers the last mark, the mirror is older than the tables, and its readers wait.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::database::View;
+use crate::memo::Memo;
 use crate::{Change, Format, KeyRange, Lsn, Malformed, Op, SqlResult, TableId};
 
 const UNREADABLE: Malformed = Malformed("the mirror of the source's catalog does not decode");
@@ -63,6 +66,12 @@ impl Mirror {
         Ok(row.map(|row| Format::MIRROR.decode(&row).ok_or(UNREADABLE)).transpose()?)
     }
 
+    /// [`Mirror::read`], decoded once for all snapshots that have it. With no mirror, it has no relations.
+    pub fn shared(view: &dyn View) -> SqlResult<Arc<Mirror>> {
+        let read = || Ok(Mirror::read(view)?.map(Arc::new));
+        Ok(Memo::of_row(view.memo(), Mirror::TABLE, INDEX_KEY, read)?.unwrap_or_default())
+    }
+
     pub fn pages(&self) -> BTreeSet<PageId> {
         self.relations.values().flat_map(|relation| &relation.pages).copied().collect()
     }
@@ -97,11 +106,12 @@ impl Mirror {
 
     /// The oid that a table has on the source.
     pub fn table_oid(table: TableId, view: &dyn View) -> SqlResult<Option<u32>> {
+        let key = table_oid_key(table);
         let read = || {
-            let Some(row) = view.get(Mirror::TABLE, &table_oid_key(table))? else { return Ok(None) };
+            let Some(row) = view.get(Mirror::TABLE, &key)? else { return Ok(None) };
             Ok(Some(u32::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
         };
-        view.memo().map_or_else(read, |memo| memo.table_oids.get_or_read(table, read))
+        Memo::of_row(view.memo(), Mirror::TABLE, &key, read)
     }
 
     /// The tables that have one of these oids on the source, each with its oid. It reads the oids of all tables.
@@ -129,14 +139,47 @@ impl Mirror {
 
 impl MirroredRelation {
     pub fn scan(&self, view: &dyn View, mut take: impl FnMut(&[Option<&str>]) -> SqlResult<()>) -> SqlResult<()> {
-        for id in &self.pages {
-            let page = view.get(Mirror::TABLE, &page_key(*id))?.ok_or(UNREADABLE)?;
-            let mut rest = &page[..];
-            while !rest.is_empty() {
-                let (row, after): (Vec<Option<&str>>, _) = postcard::take_from_bytes(rest).map_err(|_| UNREADABLE)?;
-                take(Some(&row).filter(|row| row.len() == self.columns.len()).ok_or(UNREADABLE)?)?;
-                rest = after;
+        self.pages.iter().try_for_each(|id| self.scan_page(*id, view, &mut take))
+    }
+
+    /// Scans the rows that begin with `key`, and reads only their pages. A relation's keys must all have one length.
+    pub fn look_up(
+        &self,
+        key: &[Option<&str>],
+        view: &dyn View,
+        mut take: impl FnMut(&[Option<&str>]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let hash = |row: &[Option<&str>]| xxh3_64(&encode_row(&row[..row.len().min(key.len())]));
+        let wanted = hash(key);
+        for &id in &self.pages {
+            let read_hashes = || {
+                let mut hashes = Vec::new();
+                self.scan_page(id, view, &mut |row| {
+                    hashes.push(hash(row));
+                    Ok(())
+                })?;
+                Ok(Some(Arc::<[u64]>::from(hashes)))
+            };
+            let hashes = Memo::of_row(view.memo(), Mirror::TABLE, &page_key(id), read_hashes)?;
+            if hashes.is_some_and(|hashes| hashes.contains(&wanted)) {
+                self.scan_page(id, view, &mut |row| if row.starts_with(key) { take(row) } else { Ok(()) })?;
             }
+        }
+        Ok(())
+    }
+
+    fn scan_page(
+        &self,
+        id: PageId,
+        view: &dyn View,
+        take: &mut impl FnMut(&[Option<&str>]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let page = view.get(Mirror::TABLE, &page_key(id))?.ok_or(UNREADABLE)?;
+        let mut rest = &page[..];
+        while !rest.is_empty() {
+            let (row, after): (Vec<Option<&str>>, _) = postcard::take_from_bytes(rest).map_err(|_| UNREADABLE)?;
+            take(Some(&row).filter(|row| row.len() == self.columns.len()).ok_or(UNREADABLE)?)?;
+            rest = after;
         }
         Ok(())
     }

@@ -4,24 +4,33 @@
 //! They are rows beside the [settings](crate::settings), and a statement goes by those of its own snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::database::View;
+use crate::memo::Memo;
+use crate::name_list::NameList;
 use crate::routine::RoutineEntry;
 use crate::settings::DatabaseSettings;
 use crate::{Change, Format, Malformed, Op, SqlResult};
+
+const UNREADABLE: Malformed = Malformed("the source's overrides do not decode");
 
 pub const LARGE_OBJECTS: (&str, &str) = ("pg_catalog", "pg_largeobject_metadata");
 /// See [`Overrides::types`]. No real schema has this name, and it sorts first.
 pub const CASTS_SCHEMA: &str = "";
 
+/// The overrides as a decoder keeps and changes them.
+pub type Overrides = OverridesWith<BTreeSet<(String, String)>>;
+
+/// The overrides, with their longest list in the form `Relations`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Overrides {
+pub struct OverridesWith<Relations> {
     /// The schema and name of each relation that could hide a replicated table along a search path, and of
     /// [`LARGE_OBJECTS`] while that may have a row.
-    pub relations: BTreeSet<(String, String)>,
+    pub relations: Relations,
     /// The same, of each type that could hide an enum, a domain or a built-in one, and of each that it could hide.
     /// Under [`CASTS_SCHEMA`], the name of each type of the source's own that a call could mean a cast to.
     pub types: BTreeSet<(String, String)>,
@@ -45,6 +54,44 @@ pub struct Overrides {
     /// Format 8 lacks this. It is left out while empty, since that format's catalog patches apply to its bytes.
     #[serde(default, skip_serializing_if = "OtherNames::is_empty")]
     pub other_names: OtherNames,
+}
+
+/// The overrides of one snapshot, as statements go by them. The default is for a database that has no source.
+#[derive(Debug, Default)]
+pub struct StoredOverrides {
+    pub listed: OverridesWith<NameList>,
+    /// Differs whenever `listed` does.
+    pub digest: u64,
+    /// The same, of the lists that are not looked up by a name, and so may bear on any statement.
+    pub general_digest: u64,
+}
+
+impl StoredOverrides {
+    /// The overrides of `view`. They are decoded once for all the snapshots that have them.
+    pub fn read(view: &dyn View) -> SqlResult<Arc<StoredOverrides>> {
+        let (table, key) = (DatabaseSettings::TABLE, DatabaseSettings::OVERRIDES_KEY);
+        let read = || view.get(table, key)?.map(|row| StoredOverrides::decode(&row).map(Arc::new)).transpose();
+        Ok(Memo::of_row(view.memo(), table, key, read)?.unwrap_or_default())
+    }
+
+    fn decode(row: &[u8]) -> SqlResult<StoredOverrides> {
+        let listed: OverridesWith<NameList> = Format::OVERRIDES.decode(row).ok_or(UNREADABLE)?;
+        // A new list must be named here. It is general unless every use of it is noted as a plan's assumption.
+        let OverridesWith {
+            relations: _,
+            types: _,
+            views: _,
+            may_lack_tables: _,
+            shared_names: _,
+            routines: _,
+            overloads,
+            casts,
+            collations,
+            other_names: OtherNames { sequences: _, altered_text_search, closed_functions },
+        } = &listed;
+        let general = Format::OVERRIDES.encode(&(overloads, casts, collations, altered_text_search, closed_functions));
+        Ok(StoredOverrides { digest: xxh3_64(row), general_digest: xxh3_64(&general), listed })
+    }
 }
 
 /// The objects that are known only by their names.
@@ -128,6 +175,25 @@ pub struct Cast {
     pub is_plain: bool,
 }
 
+impl<Relations> OverridesWith<Relations> {
+    /// The digests of a view's definition: one, or several while it is changing.
+    pub fn view_digests(&self, schema: &str, name: &str) -> impl Iterator<Item = i64> {
+        let entry = |digest| (schema.to_owned(), name.to_owned(), digest);
+        let entries = (!self.views.is_empty()).then(|| self.views.range(entry(i64::MIN)..=entry(i64::MAX)));
+        entries.into_iter().flatten().map(|&(.., digest)| digest)
+    }
+
+    /// Whether any schema has a view of this name.
+    pub fn has_view_named(&self, name: &str) -> bool {
+        self.views.iter().any(|(_, listed, _)| listed == name)
+    }
+
+    /// The name of each type that could hide another, or be hidden.
+    pub fn type_namesakes(&self) -> impl Iterator<Item = &String> {
+        self.types.iter().rev().map_while(|(schema, name)| (schema != CASTS_SCHEMA).then_some(name))
+    }
+}
+
 impl Overrides {
     pub fn extend(&mut self, other: Overrides) {
         self.relations.extend(other.relations);
@@ -182,6 +248,6 @@ impl Overrides {
         let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::OVERRIDES_KEY)? else {
             return Ok(Overrides::default());
         };
-        Ok(Format::OVERRIDES.decode(&row).ok_or(Malformed("the source's overrides do not decode"))?)
+        Ok(Format::OVERRIDES.decode(&row).ok_or(UNREADABLE)?)
     }
 }

@@ -165,7 +165,7 @@ impl Table {
     /// The key of the named table's row in [`TableId::CATALOG`].
     pub fn catalog_key(name: &str) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(name.len() + 2);
-        key::encode(&Value::Text(name.to_owned()), Type::Text, &mut bytes);
+        key::encode(crate::row::Field::Text(name.as_bytes()), Type::Text, &mut bytes);
         bytes
     }
 

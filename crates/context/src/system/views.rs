@@ -18,7 +18,7 @@ pub fn source_view(name: &TableName<'_>, overrides: &SourceOverrides, view: &dyn
     if digests.next().is_some() {
         return Err(wait("altered on the source").with_hint("Try again shortly."));
     }
-    let read = || find(name, Some(&digest.to_string()), &Mirror::read(view)?.unwrap_or_default(), view);
+    let read = || find(name, Some(&digest.to_string()), &*Mirror::shared(view)?, view);
     let key = || format!("{digest} {}", name.spelled());
     let found = view.memo().map_or_else(read, |memo| memo.source_views.get_or_read(key(), read))?;
     let hint = "Try again shortly. It cannot be read while the source has a table beneath it locked.";
@@ -33,10 +33,8 @@ pub fn find(
     view: &dyn View,
 ) -> SqlResult<Option<ViewQuery>> {
     let (Some(views), mut found) = (mirror.relations.get(VIEWS), None) else { return Ok(None) };
-    views.scan(view, |row| {
-        if let &[Some(schema), Some(table), listed, Some(options), Some(query), ref later @ ..] = row
-            && (schema, table, listed) == (&name.schema, &name.table, digest)
-        {
+    views.look_up(&[Some(&name.schema), Some(&name.table), digest], view, |row| {
+        if let &[_, _, _, Some(options), Some(query), ref later @ ..] = row {
             check_whole_rows(query)?;
             found = Some(ViewQuery {
                 sql: query.trim_end_matches(';').to_owned(),

@@ -78,12 +78,10 @@ pub fn candidates(name: &Reference<'_>, caller: Caller<'_>) -> SqlResult<Vec<Arc
 }
 
 fn read(digest: i64, view: &dyn View) -> SqlResult<Option<Arc<Routine>>> {
-    let (mirror, wanted, mut found) = (Mirror::read(view)?.unwrap_or_default(), digest.to_string(), None);
+    let (mirror, wanted, mut found) = (Mirror::shared(view)?, digest.to_string(), None);
     let Some(routines) = mirror.relations.get(ROUTINES) else { return Ok(None) };
-    routines.scan(view, |row| {
-        if let &[Some(digest), Some(definition)] = row
-            && digest == wanted
-        {
+    routines.look_up(&[Some(&wanted)], view, |row| {
+        if let &[_, Some(definition)] = row {
             found = Some(
                 serde_json::from_str(definition).map_err(|_| Malformed("a function's definition does not parse"))?,
             );

@@ -37,7 +37,7 @@ pub struct KeptIndex {
     pub(super) sets: Vec<ValueSet>,
     pub(super) context: Arc<Context>,
     pub(super) id: IndexId,
-    pub statistics: Statistics,
+    pub statistics: Arc<Statistics>,
 }
 
 /// How an index's parts become entries.

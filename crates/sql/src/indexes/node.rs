@@ -8,15 +8,17 @@ use std::sync::Arc;
 use freshet_env::Env;
 use freshet_types::access_paths::{KeyValue, SourceIndex};
 use freshet_types::database::View;
+use freshet_types::index::IndexId;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{SqlResult, Table, TableId};
-use freshet_value::locale::{Collations, Conventions, Encoding, Locale, SourceOverrides};
+use freshet_value::locale::{Assumptions, Collations, Conventions, Encoding, Locale, SourceOverrides};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use super::choices::IndexChoices;
 use super::kept::{KeptIndex, Kind};
 use super::part::{Form, Part};
+use super::statistics::Statistics;
 use super::{bind, detached};
 use crate::routines::Caller;
 use crate::scalar::Expr;
@@ -25,6 +27,8 @@ use crate::table_wait::TableWait;
 
 /// How many tables' bound indexes are kept at hand.
 const TABLES_CACHED: usize = 1024;
+/// How many indexes' samples are. One costs as much to take as dozens of queries, and has about 200 bytes.
+const SAMPLES_CACHED: usize = 1 << 16;
 
 /// The indexes of one node.
 pub struct Indexes {
@@ -35,6 +39,8 @@ pub struct Indexes {
     context: Mutex<Arc<Context>>,
     /// By table, and by the address of the collations, whose numbers the expressions hold.
     bound: Cache<(TableId, usize), Arc<TableIndexes>>,
+    /// These outlast a binding, since an index of the same id has the same entries.
+    statistics: Cache<(TableId, IndexId), Arc<Statistics>>,
     /// The source's settings as the store last showed them, and their locale.
     stored_locale: Mutex<(Vec<u8>, Locale)>,
 }
@@ -44,8 +50,8 @@ pub struct TableIndexes {
     table: Arc<Table>,
     /// Held so that no other collations get their address.
     _collations: Arc<Collations>,
-    /// Those that the source's functions were found in, if an index may call one.
-    overrides: Option<Arc<SourceOverrides>>,
+    /// What was looked up in the source's overrides, if an index may call one of its functions.
+    assumptions: Option<Assumptions>,
     pub(super) all: Vec<(SourceIndex, Fate)>,
 }
 
@@ -68,6 +74,7 @@ impl Indexes {
             troubled_tables: Mutex::default(),
             context: Mutex::new(Arc::new(detached::context(env))),
             bound: Cache::new(TABLES_CACHED),
+            statistics: Cache::new(SAMPLES_CACHED),
             stored_locale: Mutex::default(),
         }
     }
@@ -76,8 +83,9 @@ impl Indexes {
     pub(crate) fn of(&self, table: &Arc<Table>, locale: &Locale, view: &dyn View) -> Arc<TableIndexes> {
         let key = (table.id, Arc::as_ptr(&locale.collations).addr());
         if let Some(known) = self.bound.get(&key).filter(|it| Arc::ptr_eq(&it.table, table) || it.table == *table)
-            && known.overrides.as_ref().is_none_or(|it| it.are_those_of(view) == Ok(true))
+            && known.assumptions.as_ref().is_none_or(|it| SourceOverrides::read(view).is_ok_and(|now| now.bear_out(it)))
         {
+            known.assumptions.iter().for_each(|it| locale.overrides.adopt(it));
             return known;
         }
         let context = self.context_for(locale);
@@ -85,7 +93,7 @@ impl Indexes {
             .indexes
             .iter()
             .any(may_call_source)
-            .then(|| Arc::new(SourceOverrides::read(view).unwrap_or_default()));
+            .then(|| SourceOverrides::read(view).unwrap_or_default().recording());
         let mut calling = Context::clone(&context);
         calling.locale.overrides = overrides.clone().unwrap_or_default();
         let (caller, is_settled) = (Caller { context: &calling, view, is_printed: true }, Cell::new(true));
@@ -98,7 +106,11 @@ impl Indexes {
             Ok(_) if !table.children.is_empty() && !table.indexes.contains(definition) => {
                 Fate::Unsupported("its table has partitions; name those, as in \"orders_*\"".to_owned())
             }
-            Ok(index) => Fate::Kept(Arc::new(index)),
+            Ok(mut index) => {
+                let kept = self.statistics.get_or_insert_with(&(table.id, index.id), || Ok::<_, ()>(Arc::default()));
+                index.statistics = kept.unwrap_or_default();
+                Fate::Kept(Arc::new(index))
+            }
             Err(error) => {
                 // A function's definition may be on its way.
                 is_settled.set(is_settled.get() && !TableWait::may_help(&error));
@@ -107,8 +119,9 @@ impl Indexes {
         };
         let definitions = table.indexes.iter().chain(self.choices.added_to(table));
         let all = definitions.map(|definition| (definition.clone(), fate(definition))).collect();
+        let assumptions = overrides.map(|it| it.assumptions()).inspect(|it| locale.overrides.adopt(it));
         let indexes =
-            Arc::new(TableIndexes { table: table.clone(), _collations: locale.collations.clone(), overrides, all });
+            Arc::new(TableIndexes { table: table.clone(), _collations: locale.collations.clone(), assumptions, all });
         if is_settled.get() {
             self.bound.insert(key, indexes.clone());
         }

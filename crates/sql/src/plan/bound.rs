@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
-use freshet_value::locale::Locale;
+use freshet_value::locale::LocaleStamp;
 use sqlparser::ast::Statement;
 
 use super::execution::Execution;
@@ -25,7 +25,7 @@ pub struct Bound {
     /// The table that it writes or locks.
     pub table: Option<Arc<Table>>,
     /// Its literals were read, and its comparisons chosen, in this one.
-    locale: Locale,
+    locale: LocaleStamp,
     role: Option<RoleStamp>,
     pub parameters: Vec<Option<Type>>,
     /// An analytical query's are known only once it is described, or started.
@@ -73,7 +73,7 @@ impl Bound {
                     let has_subqueries = !subqueries.is_empty();
                     return Ok(Bound {
                         table,
-                        locale: locale.clone(),
+                        locale: LocaleStamp::of(locale),
                         role: RoleStamp::of(execution.context, execution.taken_view()),
                         parameters: inferred,
                         columns,
@@ -109,11 +109,12 @@ impl Bound {
         context: &Context,
         view: Option<&dyn View>,
     ) -> Option<Bound> {
-        let read = Read::plan(statement, declared, context, view?).ok()?;
+        let (view, context) = (view?, &context.for_planning());
+        let read = Read::plan(statement, declared, context, view).ok()?;
         Some(Bound {
             table: None,
-            locale: context.locale.clone(),
-            role: RoleStamp::of(context, view),
+            locale: LocaleStamp::of(&context.locale),
+            role: RoleStamp::of(context, Some(view)),
             parameters: read.parameters.clone(),
             columns: Some(read.columns.clone()),
             sets: Vec::new(),
@@ -139,8 +140,17 @@ impl Bound {
         let (action, columns) = plan(statement, table.as_ref(), false, &mut binder).ok()?;
         let (parameters, sets, _) = binder.finish();
         let role = RoleStamp::of(context, view);
-        Some(Bound { table, locale: locale.clone(), role, parameters, columns, sets, has_subqueries: false, action })
-            .filter(Bound::is_shareable)
+        Some(Bound {
+            table,
+            locale: LocaleStamp::of(locale),
+            role,
+            parameters,
+            columns,
+            sets,
+            has_subqueries: false,
+            action,
+        })
+        .filter(Bound::is_shareable)
     }
 
     /// Whether it rests on nothing but its statement, and what [`Bound::is_current`] checks.
@@ -213,7 +223,7 @@ impl Bound {
         let holds = |read: &TableRead| execution.taken_view().is_some_and(|view| read.holds(execution.context, view));
         let same = |(ours, theirs): (&Arc<Table>, &Arc<Table>)| Arc::ptr_eq(ours, theirs);
         !self.has_subqueries
-            && self.locale == execution.context.locale
+            && self.locale.fits(&execution.context.locale)
             && self.role == RoleStamp::of(execution.context, execution.taken_view())
             && self.reads().iter().all(holds)
             && (self.table.as_ref().zip(table.as_ref()).is_some_and(same) || self.table == *table)

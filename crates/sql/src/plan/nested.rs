@@ -8,7 +8,7 @@ use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, Type, TypeFacts, Value};
 use freshet_value::compare::ValueSet;
 use freshet_value::format::oid::named_kind;
-use freshet_value::locale::{Derivation, Locale};
+use freshet_value::locale::{Derivation, LocaleStamp};
 use sqlparser::ast;
 
 use super::bind::{BoundQuery, bind};
@@ -35,7 +35,7 @@ pub struct NestedPlan {
     /// The types that the function names. A table's row changes with the table.
     named_types: Option<Arc<[Type]>>,
     collation: Derivation,
-    locale: Locale,
+    locale: LocaleStamp,
     search_path: Vec<String>,
 }
 
@@ -66,15 +66,16 @@ impl NestedPlan {
             parameter_facts: context.frame.parameter_facts.clone(),
             named_types: context.frame.types.clone(),
             collation: context.frame.collation.clone(),
-            locale: context.locale.clone(),
+            locale: LocaleStamp::of(&context.locale),
             search_path: context.session.search_path.named().map(str::to_owned).collect(),
         };
-        let declared = Vec::from_iter(parameters.iter().map(|it| Some(it.ty)));
+        let (declared, context) = (Vec::from_iter(parameters.iter().map(|it| Some(it.ty))), &context.for_planning());
         let is_planned = expression.is_some_and(|expr| plan.as_expression(query, expr, &declared, context).is_ok());
         if let Some(view) = context.frame.view().filter(|_| !is_planned) {
             // The query engine has the last word on whatever fails here.
             let _ = plan.as_short(query, &declared, context, view);
         }
+        plan.locale = LocaleStamp::of(&context.locale);
         Ok(plan)
     }
 
@@ -138,7 +139,7 @@ impl BodyPlan for NestedPlan {
             && self.parameter_facts == context.frame.parameter_facts
             && self.named_types == context.frame.types
             && self.collation == context.frame.collation
-            && self.locale == context.locale
+            && self.locale.fits(&context.locale)
             && context.session.search_path.named().eq(&self.search_path)
             && !matches!(&self.way, Way::Report(calls) if !is_of_statement(calls))
             && self.reads.iter().all(holds)

@@ -245,12 +245,10 @@ impl View for Snapshot {
     }
 
     fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>> {
-        let read = || {
-            let row = self.row(TableId::CATALOG, &Table::catalog_key(name))?;
-            Ok(row.map(|row| decode_shared(&row)).transpose()?)
-        };
+        let key = Table::catalog_key(name);
+        let read = || Ok(self.row(TableId::CATALOG, &key)?.map(|row| decode_shared(&row)).transpose()?);
         let has_own_catalog = self.own.as_ref().is_some_and(|own| own.transaction.writes_catalog);
-        Ok(if has_own_catalog { read()? } else { self.pin.definitions.get_or_read(name, read)? })
+        Memo::of_row((!has_own_catalog).then_some(&self.pin.definitions.memo), TableId::CATALOG, &key, read)
     }
 
     fn memo(&self) -> Option<&Memo> {

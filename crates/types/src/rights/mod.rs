@@ -30,11 +30,11 @@ pub type SchemaUsers = BTreeMap<String, Vec<RoleId>>;
 
 /// The rights that belong to no one relation.
 pub struct SourceRights {
-    pub roles: Roles,
+    pub roles: Arc<Roles>,
     /// Differs whenever `roles` does.
     pub roles_digest: u64,
-    pub schemas: SchemaUsers,
-    pub changing: Changing,
+    pub schemas: Arc<SchemaUsers>,
+    pub changing: Arc<Changing>,
 }
 
 /// Who may read one table, view or sequence.
@@ -100,7 +100,7 @@ impl SourceRights {
 
     /// Whether `role`, or any role that it is a member of, is changing.
     pub fn is_changing(&self, role: RoleId) -> bool {
-        let Changing { roles, .. } = &self.changing;
+        let Changing { roles, .. } = &*self.changing;
         roles.contains(&role)
             || roles
                 .iter()

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Changing, RelationRights, RightsChange, SourceRights};
 use crate::database::View;
+use crate::memo::Memo;
 use crate::{Change, Format, Malformed, Op, SqlResult, TableId};
 
 const ROLES_KEY: &[u8] = &[20];
@@ -25,13 +26,13 @@ impl SourceRights {
         if let Some(rights) = kept.and_then(|kept| kept.get()) {
             return Ok(Some(rights.clone()));
         }
-        let get = |key: &[u8]| view.get(TableId::SETTINGS, key);
-        let Some(roles) = join_parts(ROLES_KEY, get)? else { return Ok(None) };
+        let with_digest = |roles: &[u8]| Ok((Arc::new(decode(roles)?), xxh3_64(roles)));
+        let Some((roles, roles_digest)) = read_parts(ROLES_KEY, view, with_digest)? else { return Ok(None) };
         let rights = Arc::new(SourceRights {
-            roles: decode(&roles)?,
-            roles_digest: xxh3_64(&roles),
-            schemas: join_parts(SCHEMAS_KEY, get)?.as_deref().map(decode).transpose()?.unwrap_or_default(),
-            changing: join_parts(CHANGING_KEY, get)?.as_deref().map(decode).transpose()?.unwrap_or_default(),
+            roles,
+            roles_digest,
+            schemas: read_parts(SCHEMAS_KEY, view, |it| decode(it).map(Arc::new))?.unwrap_or_default(),
+            changing: read_parts(CHANGING_KEY, view, |it| decode(it).map(Arc::new))?.unwrap_or_default(),
         });
         Ok(Some(kept.map_or(&rights, |kept| kept.get_or_init(|| rights.clone())).clone()))
     }
@@ -40,8 +41,8 @@ impl SourceRights {
 impl RelationRights {
     /// The rights on the relation that has this oid on the source.
     pub fn read(oid: u32, view: &dyn View) -> SqlResult<Option<Arc<RelationRights>>> {
-        let read = || Ok(read_row(&relation_key(oid), view)?.map(Arc::new));
-        view.memo().map_or_else(read, |memo| memo.relation_rights.get_or_read(oid, read))
+        let key = relation_key(oid);
+        Memo::of_row(view.memo(), TableId::SETTINGS, &key, || Ok(read_row(&key, view)?.map(Arc::new)))
     }
 }
 
@@ -87,6 +88,16 @@ fn parts(key: &'static [u8], value: Vec<u8>) -> impl Iterator<Item = Vec<u8>> {
         let rest = &value[number * PART_BYTES..];
         change(&part_key(key, number), Some(&rest[..rest.len().min(PART_BYTES)]))
     })
+}
+
+/// What `make` makes of a value. Every change of one writes its first part, and so the memo knows it by that.
+fn read_parts<T: Clone + Send + Sync + 'static>(
+    key: &[u8],
+    view: &dyn View,
+    make: impl FnOnce(&[u8]) -> Result<T, Malformed>,
+) -> SqlResult<Option<T>> {
+    let read = || Ok(join_parts(key, |key| view.get(TableId::SETTINGS, key))?.as_deref().map(make).transpose()?);
+    Memo::of_row(view.memo(), TableId::SETTINGS, key, read)
 }
 
 /// Reads what [`parts`] has stored, or the one row of any length that format 9 has.

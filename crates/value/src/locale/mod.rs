@@ -5,9 +5,11 @@
 //! zone_names   how a statement names a zone     derivation   which collation an expression has
 //! encoding     the bytes of the source's text
 //! overrides    the source's own functions, operators, casts and names
+//! assumptions  what a plan has looked up in those
 //! revoked      the built-in functions that the current role has lost
 //! ```
 
+mod assumptions;
 mod collation;
 mod derivation;
 mod encoding;
@@ -22,6 +24,7 @@ use std::sync::{Arc, LazyLock};
 
 use freshet_types::{SqlError, SqlResult, Value};
 
+pub use self::assumptions::Assumptions;
 pub use self::collation::{CharacterClass, Collation, Collations, probe};
 pub use self::derivation::Derivation;
 pub use self::encoding::Encoding;
@@ -61,6 +64,30 @@ pub struct Conventions {
     pub quotes_all_names: bool,
     /// Whether `IntervalStyle` is `iso_8601`.
     pub has_iso_intervals: bool,
+}
+
+/// What a plan rests on of the locale that it was made in.
+pub struct LocaleStamp {
+    /// With no overrides, since those of a large catalog must not be kept for each plan.
+    locale: Locale,
+    assumptions: Assumptions,
+}
+
+impl LocaleStamp {
+    /// For a plan that has just been made in `locale`. See [`SourceOverrides::assumptions`].
+    pub fn of(locale: &Locale) -> LocaleStamp {
+        let assumptions = locale.overrides.assumptions();
+        LocaleStamp { locale: Locale { overrides: Arc::default(), ..locale.clone() }, assumptions }
+    }
+
+    /// Whether the plan's statement has the same meaning in `other`.
+    pub fn fits(&self, other: &Locale) -> bool {
+        let Locale { zone, collations, overrides: _, revoked, escapes_bytea, prepared_in, conventions } = &self.locale;
+        (zone, collations, revoked) == (&other.zone, &other.collations, &other.revoked)
+            && (escapes_bytea, prepared_in, conventions)
+                == (&other.escapes_bytea, &other.prepared_in, &other.conventions)
+            && other.overrides.bear_out(&self.assumptions)
+    }
 }
 
 impl Locale {

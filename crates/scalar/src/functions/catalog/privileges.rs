@@ -135,7 +135,7 @@ impl<'a> Question<'a> {
     fn grants(&self) -> SqlResult<Option<(RoleId, &Roles, Arc<Grants>)>> {
         self.role
             .as_ref()
-            .map(|(role, rights)| Ok((*role, &rights.roles, self.catalog()?.grants(self.a.context)?)))
+            .map(|(role, rights)| Ok((*role, &*rights.roles, self.catalog()?.grants(self.a.context)?)))
             .transpose()
     }
 

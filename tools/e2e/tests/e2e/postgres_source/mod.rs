@@ -27,6 +27,7 @@ mod hosts;
 mod job_delays;
 mod kept_copies;
 mod kept_off_elsewhere;
+mod kept_plans;
 mod keys;
 mod large_catalogs;
 mod lasting_exclusions;
