@@ -61,7 +61,7 @@ async fn clerk_at(url: &str) -> Client {
 async fn follow(changes: &[&str]) {
     let trio = Trio::start(SCHEMA).await;
     trio.catch_up(&trio.replica).await;
-    let (source, replica) = (clerk_at(&trio.postgres.url()).await, clerk_at(&trio.replica.url()).await);
+    let replica = clerk_at(&trio.replica.url()).await;
     let mut prepared = Vec::<Statement>::new();
     for query in QUERIES {
         prepared.push(wait_for(query, async || replica.prepare(query).await.ok()).await);
@@ -73,7 +73,8 @@ async fn follow(changes: &[&str]) {
         trio.run(change).await;
         trio.run(&format!("CREATE FUNCTION far.after_{step}() RETURNS int LANGUAGE sql AS 'SELECT 1'")).await;
         trio.catch_up(&trio.replica).await;
-        let mut answers = Vec::new();
+        // An older session of the source's would keep its functions' plans when a new name hides theirs.
+        let (source, mut answers) = (clerk_at(&trio.postgres.url()).await, Vec::new());
         for (query, statement) in QUERIES.iter().zip(&prepared) {
             let texts = async || {
                 Ok(replica
