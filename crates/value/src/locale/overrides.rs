@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use freshet_types::database::View;
 use freshet_types::name_list::NameList;
 use freshet_types::overrides::{
-    CASTS_SCHEMA, Cast, ClosedFunction, Overload, Overrides, OverridesWith, StoredOverrides, looks_like_sequence,
+    CalledType, Cast, ClosedFunction, Overload, Overrides, OverridesWith, StoredOverrides, looks_like_sequence,
 };
 use freshet_types::routine::RoutineEntry;
 use freshet_types::settings::CollationDefinition;
@@ -159,6 +159,11 @@ impl SourceOverrides {
         self.to_answer(|| Question::TypesNamed(name.into())).types.contains(&(schema.to_owned(), name.to_owned()))
     }
 
+    /// Whether `CREATE CAST` has made any cast.
+    pub fn have_casts(&self) -> bool {
+        !self.general().casts.is_empty()
+    }
+
     pub fn have_types(&self) -> bool {
         self.to_answer(|| Question::HasTypes).type_namesakes().next().is_some()
     }
@@ -167,9 +172,11 @@ impl SourceOverrides {
         self.to_answer(|| Question::TypesNamed(name.into())).type_namesakes().any(|listed| listed == name)
     }
 
-    /// Whether a call by this name may be a cast to a type of the source's own.
-    pub fn may_call_type(&self, name: &str) -> bool {
-        self.have_type(CASTS_SCHEMA, name)
+    /// The types of the source's own that have this name, in any schema.
+    pub fn called_types(&self, name: &str) -> impl Iterator<Item = CalledType<'_>> {
+        let types = &self.to_answer(|| Question::TypesNamed(name.into())).types;
+        let all = types.iter().map_while(|(place, name)| Some((CalledType::of_place(place)?, name)));
+        all.filter(move |(_, listed)| *listed == name).map(|(called, _)| called)
     }
 
     /// The source's own, by their full names.

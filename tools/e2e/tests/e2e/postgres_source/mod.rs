@@ -10,7 +10,6 @@ mod budgets;
 mod busy_copies;
 mod check;
 mod copies;
-mod delays;
 mod differential;
 mod drivers;
 mod dumps;
