@@ -35,7 +35,7 @@ use freshet_types::{DatabaseId, Fault, Lsn, Tip};
 use tokio::time::{sleep, timeout};
 
 use crate::decoding::Decoding;
-pub use crate::followers::Followers;
+pub use crate::followers::{Followers, Presence};
 pub use crate::options::DecoderOptions;
 pub use crate::sealers::Durability;
 pub use crate::shell::{Decoder, FrontEnd, Shell, StreamEnd};
@@ -164,7 +164,7 @@ impl Service for Node {
                 lanes::send_progress_reports(&stream, link, || stream.progress_report()).await
             }
             Request::BaseBackup => {
-                base_backup::relay(env, self.voters.best_informed()?, stream()?.database(), link).await
+                base_backup::relay(env, self.voters.best_informed()?, stream()?.database(), request, link).await
             }
             Request::Position { tip, hops, reach } => {
                 let mut position = self.ask_position(stream()?.database(), tip, hops).await?;

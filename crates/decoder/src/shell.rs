@@ -18,7 +18,7 @@ use freshet_types::{Fault, Lsn};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::{DecoderOptions, Followers, Sorter};
+use crate::{DecoderOptions, Followers, Presence, Sorter};
 
 /// The part of a decoder that knows its primary, which is Freshet's own or a PostgreSQL server.
 #[async_trait]
@@ -144,10 +144,10 @@ impl Shell {
         self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is refilling".into()))
     }
 
-    pub fn note_follower(&self, request: &Request) {
-        if let Request::Commits { follower, .. } | Request::Watch { follower, .. } = request {
-            self.followers.note(follower);
-        }
+    /// Counts the caller among the followers, if it is a replica. It is present until the result is dropped.
+    pub fn note_follower(&self, request: &Request) -> Option<Presence<'_>> {
+        let (Request::Commits { follower, .. } | Request::Watch { follower, .. }) = request else { return None };
+        self.followers.admit(follower)
     }
 
     pub async fn unless_stopping<T>(&self, work: impl Future<Output = T>) -> Result<T, Fault> {

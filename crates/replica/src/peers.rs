@@ -41,7 +41,7 @@ impl Service for Node {
         match request {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream, holdings, tip, link).await,
-            Request::BaseBackup => {
+            Request::BaseBackup | Request::DonatedBaseBackup => {
                 self.await_own_base_backup(link).await?;
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
                 if let Some(timeline) = self.timeline() {
@@ -107,11 +107,11 @@ impl Node {
 
     /// Keeps a follower that asks for a base backup waiting while we copy our own. It would else ask the next on
     /// its list, and each replica of a region would fetch a base backup over the long link. But not while nobody
-    /// feeds us: our upstream may be the one that asks.
+    /// feeds us: our upstream may be the one that asks. Nor if our own is empty: the follower can have that too.
     async fn await_own_base_backup(&self, link: &mut Link) -> Result<(), Broken> {
         let (mut copied_at, mut received, mut fed_at) = (None, Lsn::ZERO, Instant::now());
         loop {
-            if self.activity.lock().base_backup.is_some() {
+            if self.activity.lock().base_backup.is_some_and(|copy| copy.total_bytes > 0) {
                 copied_at = Some(Instant::now());
             }
             if self.current_store().is_some() || copied_at.is_none_or(|at| at.elapsed() > CATCHING_UP_MAX) {

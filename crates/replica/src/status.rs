@@ -11,6 +11,9 @@ use freshet_types::{Lsn, TableState, Xid};
 use crate::Apply;
 use crate::node::{Node, Parts};
 
+/// A healthy replica shows a commit within this time. One with a full disk will not, until something changes.
+const FULL_DISK_LAG_SECONDS_MAX: f64 = 10.0;
+
 impl Node {
     pub fn status(&self) -> NodeStatus {
         let (Parts { stream, store, is_ready, copied_by, .. }, activity) =
@@ -37,6 +40,9 @@ impl Node {
         };
 
         let full = self.env.room.check().err().map(|full| full.to_string());
+        // Over a quota the disk shows no sign, and only writes fail.
+        let is_full = full.is_some() || self.has_met_full_disk.load(Relaxed);
+        let is_stuck = is_full && status.lag_seconds.is_some_and(|lag| lag > FULL_DISK_LAG_SECONDS_MAX);
         let fork = stream.as_ref().and_then(|stream| stream.watch_fork().borrow().clone());
         let stopped_by =
             fork.or(full).or(activity.base_backup.map(|_| "copying a base backup".into())).or(self.trouble.latest());
@@ -55,7 +61,7 @@ impl Node {
         status.cause = stopped_by
             .or(holdup.map(|holdup| holdup.to_string()))
             .or((!is_ready).then(|| "waiting to hear how far the primary is".into()));
-        (status.role, status.ready, status.position) = (Role::Replica, is_ready, applied);
+        (status.role, status.ready, status.position) = (Role::Replica, is_ready && !is_stuck, applied);
         (status.upstream, status.base_backup, status.totals.base_backups) =
             (activity.upstream, activity.base_backup, activity.base_backups);
         let snapshot = store.as_ref().map(Store::snapshot);

@@ -1,9 +1,10 @@
 //! What the decoder offers replicas. It has no store, and the source has none that they could use, so a base backup
 //! is the first of these that can be had:
 //!
-//! 1. the store of another replica;
-//! 2. an empty store, while the stream still holds the last copy and all that followed;
-//! 3. the same after a fresh copy.
+//! 1. an empty store, during the first copy, of which no replica has more than the stream does;
+//! 2. the store of another replica;
+//! 3. an empty store, while the stream still holds the last copy and all that followed;
+//! 4. the same after a fresh copy.
 //!
 //! A decoder that stands by leaves that choice, and every question for the source, to the active one.
 
@@ -47,6 +48,7 @@ impl Service for Node {
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
+        let _presence = self.shell.note_follower(&request);
         // A stream that has only just been begun would tell replicas that they are too far behind, when our partner may
         // be about to give us all that they need.
         let stream = || match self.usable.lock().is_some() {
@@ -59,8 +61,8 @@ impl Service for Node {
         let followed = self.followed.lock().clone();
         match request {
             Request::Partner(request) => self.answer_partner(request, link).await,
-            Request::BaseBackup if let Some(active) = &followed => {
-                base_backup::relay(&self.shell.env, active, stream()?.database(), link).await
+            Request::BaseBackup | Request::DonatedBaseBackup if let Some(active) = &followed => {
+                base_backup::relay(&self.shell.env, active, stream()?.database(), request, link).await
             }
             Request::Position { tip, hops, reach } if let Some(active) = &followed => {
                 let (database, relay) = (stream()?.database(), WhileBehind::Relay(&mut link.sender));
@@ -82,6 +84,10 @@ impl Service for Node {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
+            Request::DonatedBaseBackup => match self.relay_base_backup(&stream()?, link).await? {
+                true => Ok(()),
+                false => Err(Broken::Peer("no replica can give one".into())),
+            },
             Request::Position { reach: Reach::History, .. } => {
                 link.sender.send(&Message::Tip(self.confirm_history().await?)).await
             }
@@ -166,18 +172,29 @@ impl Node {
         is_leading && (theirs.lsn > ours.lsn || stream.compare(theirs) == Comparison::Forked)
     }
 
-    async fn send_base_backup(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
-        let timeline = Message::Timeline(self.timeline().unwrap_or_default());
+    /// Passes on the store of the first replica that gives one. Returns false if none does.
+    async fn relay_base_backup(&self, stream: &Stream, link: &mut Link) -> Result<bool, Broken> {
         for donor in self.shell.followers.all() {
-            link.sender.send(&timeline).await?;
-            if base_backup::relay(&self.shell.env, &donor, stream.database(), link).await.is_ok() {
-                *self.unmet.lock() = None;
-                return Ok(());
+            link.sender.send(&Message::Timeline(self.timeline().unwrap_or_default())).await?;
+            if base_backup::relay(&self.shell.env, &donor, stream.database(), Request::BaseBackup, link).await.is_ok() {
+                return Ok(true);
             }
         }
-        let origin = self.released.borrow().catalog.origin;
-        if let Some(origin) = origin.filter(|&origin| stream.holds_all_after(origin)) {
-            link.sender.send(&timeline).await?;
+        Ok(false)
+    }
+
+    async fn send_base_backup(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
+        let held_origin = || self.released.borrow().catalog.origin.filter(|&origin| stream.holds_all_after(origin));
+        let is_first_copy = {
+            let catalog = &self.released.borrow().catalog;
+            catalog.copy_of_all.is_some() && !catalog.is_hidden()
+        };
+        if !(is_first_copy && held_origin().is_some()) && self.relay_base_backup(stream, link).await? {
+            *self.unmet.lock() = None;
+            return Ok(());
+        }
+        if let Some(origin) = held_origin() {
+            link.sender.send(&Message::Timeline(self.timeline().unwrap_or_default())).await?;
             return base_backup::send_empty(origin, stream.history_through(origin), link).await;
         }
         self.note_unmet_request(stream);

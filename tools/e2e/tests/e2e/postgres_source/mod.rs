@@ -25,6 +25,7 @@ mod harm;
 mod hidden_defaults;
 mod hosts;
 mod job_delays;
+mod joining;
 mod kept_copies;
 mod kept_off_elsewhere;
 mod keys;
