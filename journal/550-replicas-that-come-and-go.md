@@ -31,6 +31,9 @@ that brushes its reserve.
 | Have the source copied afresh | Replicas with equal disks fill together, and the copy needs as much room again |
 | **Give up the store, and take another replica's if that fits** | Chosen. The donor has been through the commit, and has dropped the old rows |
 
+The first version took a store from a donor that lagged, and had yet to come to the job. It filled again, in 7 of 10 crowded runs.
+A donor must now have reached a position that the source gave after the disk had filled.
+
 The request is a kind of its own. Ordinary ones from several full replicas would have added up to ten seconds of asking in vain, and so to a fresh copy.
 
 **Left.** A lone replica, or a whole fleet of equal disks, still waits for room. It then says so in `/health`.

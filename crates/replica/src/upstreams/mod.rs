@@ -72,10 +72,11 @@ async fn wait_for_room(node: &Node, stream: &Stream) -> Result<(), Fault> {
         let _ = look_for_cuts(stream, address).await;
         sleep(node.env.jittered(FULL_DISK_PAUSE)).await;
     };
+    let ask_end = || ask_position(node, stream.database(), stream.tip(), HOPS_MAX, Reach::Source, WhileBehind::GiveUp);
     tokio::select! {
         biased;
         () = node.env.room.wait() => Ok(()),
-        Err(outgrown) = outgrown::seek_smaller_store(node, stream) => Err(outgrown),
+        Err(outgrown) = outgrown::seek_smaller_store(node, stream, ask_end) => Err(outgrown),
         never = heed_doubts(node) => match never {},
         _ = join_all(addresses.iter().map(look_in_spools)) => unreachable!("there is an upstream"),
         // These end once no transaction is open, and the other branches must go on.

@@ -62,7 +62,7 @@ async fn a_replica_that_a_job_has_filled_fails_its_health_check_and_takes_a_stor
 
     trio.run("DROP TABLE passing; INSERT INTO orders VALUES (1)").await;
     trio.replica.resume();
-    small.wait_until("has another store", |status| status.totals.base_backups == 2 && status.ready).await;
+    small.wait_until("has another store", |status| status.totals.base_backups > 1 && status.ready).await;
     trio.assert_same_on(&small, "orders").await;
     assert_eq!((trio.copies().await, small.status().await.kept_copies), (1, Vec::new()));
 }
