@@ -279,6 +279,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
 - [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
+- [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
 
 ## Security
 

@@ -4,10 +4,12 @@
 //! Invariant: it is kept until the rows are disowned, or a fresh copy is whole. Each change of the catalog that has ended
 //! on the replicas, and each copy that they show, lies before its landmark.
 
+use std::collections::BTreeMap;
+
 use freshet_types::{CommitRecord, Lsn, SourcePosition};
 use serde::{Deserialize, Serialize};
 
-use super::pgoutput::Oid;
+use super::pgoutput::{Oid, SourceXid};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lineage {
@@ -20,9 +22,19 @@ pub struct Lineage {
     /// Of the changes and copies that the stream has yet to pass. Only the server that left them is sure to have them.
     pub coming_landmarks: Vec<Landmark>,
     pub waymark: Option<Waymark>,
+    /// The open transactions that a physical slot no longer waits for, each with its start in the WAL. It is left out
+    /// while empty, so that earlier releases' patches find the bytes that they were made for.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub outrun_jobs: BTreeMap<SourceXid, Lsn>,
 }
 
 impl Lineage {
+    /// For rows that all lie before the landmark.
+    pub fn new(database: Oid, server_start: String, landmark: Landmark) -> Lineage {
+        let (spare_landmark, coming_landmarks, waymark, outrun_jobs) = Default::default();
+        Lineage { database, server_start, landmark, spare_landmark, coming_landmarks, waymark, outrun_jobs }
+    }
+
     /// The end of the WAL on which replicas' rows and definitions rest. The stream may have passed
     /// more, such as an open job's, which a source can lose without losing anything that they show.
     pub fn shown_through(&self, position: SourcePosition) -> Lsn {

@@ -42,7 +42,7 @@ pub(crate) enum Impression {
 /// The lineage of rows that have just been copied, or proved, through this connection.
 pub(crate) async fn lineage(sql: &mut Connection, landmark: Landmark) -> Result<Lineage> {
     let (database, server_start) = (database(sql).await?, sql.server_start().await?);
-    Ok(Lineage { database, server_start, landmark, spare_landmark: None, coming_landmarks: Vec::new(), waymark: None })
+    Ok(Lineage::new(database, server_start, landmark))
 }
 
 async fn database(sql: &mut Connection) -> Result<u32> {

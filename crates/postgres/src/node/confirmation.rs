@@ -43,6 +43,11 @@ impl Confirmation {
         Confirmation { inherited, held_bytes_max, waiting: VecDeque::new(), confirmable: Lsn::ZERO }
     }
 
+    /// Takes a new figure for the most that the slot may hold.
+    pub fn set_cap(&mut self, wal_bytes_max: u64) {
+        self.held_bytes_max = wal_bytes_max / WAL_SHARE;
+    }
+
     /// Notes a frame that has been released, and returns how far the slot may go. Zero holds it where it is.
     pub fn advance(&mut self, stream_end: Lsn, needed_from: Lsn, copy: SecondCopy, now: Instant) -> Lsn {
         if needed_from != self.inherited {

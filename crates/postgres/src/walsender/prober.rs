@@ -53,6 +53,8 @@ pub(crate) struct Probe {
 pub(crate) struct SlotStatus {
     /// The WAL that it holds there.
     pub retained_bytes: AtomicU64,
+    /// The server's `max_slot_wal_keep_size`. Zero if that is not set, or not known yet.
+    servers_cap_bytes: AtomicU64,
     /// It is confirmed no further, so that a second node can go on from it.
     pub confirmable: AtomicU64,
     /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
@@ -73,6 +75,12 @@ pub(crate) struct SlotStatus {
 }
 
 impl SlotStatus {
+    /// The most WAL that it may hold before the server or the decoder gives it up.
+    pub fn cap_bytes(&self, source: &Source) -> u64 {
+        let servers = Some(self.servers_cap_bytes.load(Relaxed)).filter(|&bytes| bytes > 0);
+        servers.unwrap_or(u64::MAX).min(source.wal_bytes_max)
+    }
+
     /// Whether it was ours so lately that the source cannot have given us up for silent since.
     pub fn is_held(&self) -> bool {
         self.held_at.borrow().is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
@@ -189,8 +197,11 @@ async fn keep_probing(
                     holder.unwrap_or(0)
                 ),
             };
-            slot.is_held_back
-                .store(sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM {waiting}))")).await?, Relaxed);
+            let cap = "greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)";
+            let (is_held_back, cap_bytes) =
+                sql.ask(&format!("SELECT json_build_array(EXISTS (SELECT FROM {waiting}), {cap})")).await?;
+            slot.is_held_back.store(is_held_back, Relaxed);
+            slot.servers_cap_bytes.store(cap_bytes, Relaxed);
             slot.sender_room.check(&mut sql, source, holder.unwrap_or(0)).await?;
             if let Some(holder) = holder.filter(|_| may_lose_idle_slot) {
                 slot::keep_in_use(&mut sql, source, holder).await?;

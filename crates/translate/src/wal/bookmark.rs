@@ -5,12 +5,14 @@
 //! neither a sync nor the commit lane waits for it. It has no row as the WAL has it, since those
 //! hold excluded columns.
 //!
-//! No answer depends on there being one: the slot still keeps each job's WAL from its start.
+//! No answer depends on there being one. The slot keeps each job's WAL from its start, unless it must
+//! [outrun](super::outrunning) the job, and a bookmark that is then lost costs a copy.
 
 use freshet_types::{Bookmark, Checksum, DISK_VERSION, Lsn, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::open::{Open, OpenTransactions};
+use super::outrunning::Cap;
 use crate::overtaking::Key;
 use crate::pgoutput::{Oid, SourceXid};
 use crate::transaction::Transaction;
@@ -98,16 +100,21 @@ impl Bookmarker {
     }
 
     /// Begins a round if one is due. The WAL has been read up to `end`.
-    pub fn plan(&mut self, open: &mut OpenTransactions, end: Lsn, translator: &Translator) {
+    pub fn plan(&mut self, open: &mut OpenTransactions, end: Lsn, cap: Cap, translator: &Translator) {
         let ((last_end, last_position), position) = (self.last_round, translator.log.position());
         let sizes = translator.budget.sizes;
-        let period_bytes = sizes.round_wal_bytes.max(sizes.round_factor * self.round_bytes);
+        let period_bytes = sizes.round_wal_bytes.min(cap.round_bytes()).max(sizes.round_factor * self.round_bytes);
         if end < last_end + period_bytes && position < last_position + PERIOD_POSITIONS_MAX {
             return;
         }
         (self.last_round, self.round_bytes) = ((end, position), 0);
+        let wants_one = |xid, job: &Open| match translator.streams.get(&xid).filter(|it| it.is_large()) {
+            Some(transaction) => transaction.only_spool().is_some(),
+            None => end.0 - job.start.0 > cap.pressing_bytes() && !translator.may_predate_slot(xid),
+        };
         // A job that began since the last round costs little to read again.
-        let old = open.iter().filter(|&(xid, job)| job.start < last_end && can_have_bookmark(xid, job, translator));
+        let old = open.iter().filter(|&(xid, job)| job.start < last_end && wants_one(xid, job));
+        let old = old.filter(|&(xid, job)| can_be_resumed(xid, job, translator));
         // A resumed job has rows from beyond here, until the WAL has been read up to its last bookmark.
         let old = old.filter(|(_, job)| job.resumed_at <= end);
         for xid in Vec::from_iter(old.map(|(xid, _)| xid)) {
@@ -122,13 +129,21 @@ impl Bookmarker {
         let place = Place { server_start: self.server_start.clone(), read_through: end, streamed, others_from };
         let job = open.get_mut(xid);
         job.awaits_bookmark = false;
-        self.round_bytes += write(xid, job, place, translator).unwrap_or(0) as u64;
+        if can_be_resumed(xid, job, translator)
+            && let Some(transaction) = translator.streams.get_mut(&xid)
+        {
+            transaction.begin_spool(&mut translator.log);
+        }
+        if let Some(bytes) = write(xid, job, place, translator) {
+            self.round_bytes += bytes as u64;
+            (job.earlier_bookmark, job.last_bookmark) = (job.last_bookmark, end);
+        }
     }
 }
 
-fn can_have_bookmark(xid: SourceXid, open: &Open, Translator { streams, log, .. }: &Translator) -> bool {
-    let Some(transaction) = streams.get(&xid).filter(|it| it.only_spool().is_some()) else { return false };
-    transaction.written.iter().all(|&oid| Destination::of(oid, log) != Destination::Unsettled)
+fn can_be_resumed(xid: SourceXid, open: &Open, Translator { streams, log, .. }: &Translator) -> bool {
+    let mut written = streams.get(&xid).into_iter().flat_map(|transaction| &transaction.written);
+    written.all(|&oid| Destination::of(oid, log) != Destination::Unsettled)
         && open.files.as_ref().is_none_or(|files| files.can_be_resumed(log))
 }
 
@@ -136,7 +151,7 @@ fn can_have_bookmark(xid: SourceXid, open: &Open, Translator { streams, log, .. 
 pub(super) fn write(xid: SourceXid, open: &Open, place: Place, translator: &mut Translator) -> Option<usize> {
     assert!(open.is_between_rows(), "a bookmark has no rows as the WAL has them");
     assert!(open.resumed_at <= place.read_through, "a bookmark has no rows from beyond its place");
-    let transaction = translator.streams.get(&xid).filter(|_| can_have_bookmark(xid, open, translator))?;
+    let transaction = translator.streams.get(&xid).filter(|_| can_be_resumed(xid, open, translator))?;
     let (spool, log) = (transaction.only_spool()?, &mut translator.log);
     let state = State {
         place,

@@ -12,6 +12,7 @@ use super::bookmark::Bookmarker;
 use super::commit::{Awaited, Commit};
 use super::new_files::{OpenCatalog, Sight};
 use super::open::{Open, OpenTransactions};
+use super::outrunning;
 use super::rows::RowReaders;
 use super::subxids::Subxids;
 use crate::following::{CatalogCheckpoint, Feeder, Migration, OpenView, Proof};
@@ -215,10 +216,10 @@ impl Cursor {
     }
 
     /// Begins a round of bookmarks, if one is due. It must know every open transaction from its start.
-    pub fn plan_bookmarks(&mut self, translator: &Translator) {
+    pub fn plan_bookmarks(&mut self, cap: outrunning::Cap, translator: &Translator) {
         if let Some(bookmarker) = self.bookmarker.as_mut().filter(|_| !self.open.has_due() && self.committing.is_none())
         {
-            bookmarker.plan(&mut self.open, self.pages.end(), translator);
+            bookmarker.plan(&mut self.open, self.pages.end(), cap, translator);
         }
     }
 
@@ -398,6 +399,9 @@ impl Cursor {
                 }
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
+                if ending.database.is_none_or(|database| database == self.database) {
+                    outrunning::check_is_whole(ending.xid, &self.open, &translator.log)?;
+                }
                 let may_predate_slot = translator.may_predate_slot(ending.xid);
                 if may_predate_slot {
                     self.open.disown_strays(ending.xid, &listed, record.start, translator)?;

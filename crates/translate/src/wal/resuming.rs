@@ -15,6 +15,7 @@ use freshet_types::{Bookmark, Lsn, Progress, Restart};
 
 use super::bookmark::{self, Place, State};
 use super::open::Open;
+use super::outrunning;
 use crate::pgoutput::SourceXid;
 use crate::snapshot::precedes;
 use crate::transaction::Fate;
@@ -47,7 +48,12 @@ impl ResumingJobs {
     pub fn read(bookmarks: Vec<Bookmark>, server_start: &str, translator: &mut Translator) -> ResumingJobs {
         let (log, mut bytes_left, mut jobs) = (&mut translator.log, translator.budget.share_bytes, Vec::new());
         for Bookmark { xid, end, state } in bookmarks {
-            let fits = |state: &State| state.place.server_start == server_start && state.fits_tables(log);
+            let has_wal = |state: &State| {
+                let is_outrun = outrunning::start_of_outrun(state.transaction.id, log).is_some();
+                !is_outrun || state.place.read_through >= log.source_position().needed_from()
+            };
+            let fits =
+                |state: &State| state.place.server_start == server_start && state.fits_tables(log) && has_wal(state);
             match State::read(&state, &mut bytes_left).filter(fits) {
                 Some(state) => jobs.push((state, end)),
                 None => log.abort(xid),

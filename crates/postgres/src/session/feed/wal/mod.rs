@@ -156,6 +156,7 @@ async fn start_reader(
 #[async_trait]
 impl Feed for WalFeed {
     async fn translate(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()> {
+        self.reader.cap_slot(self.status.slot.cap_bytes(&to.session.source));
         self.read(messages, to).await?;
         let is_handed_over = !to.translator.is_following_catalog() && self.hand_over(to).await?;
         if let Some(has_catalog) =

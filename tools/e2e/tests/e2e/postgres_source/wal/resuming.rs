@@ -117,6 +117,57 @@ async fn a_load_into_a_truncated_table_keeps_them_through_a_takeover() {
     assert_eq!(trio.copies_of("orders"), 0);
 }
 
+impl Trio {
+    /// Writes more WAL than a cap of 64 MB allows, and waits until the slot holds less than that of it.
+    async fn pass_the_cap(&self) {
+        let before = &self.run("SELECT pg_current_wal_lsn()").await[0];
+        let slot = "FROM pg_replication_slots WHERE starts_with(slot_name, 'freshet')";
+        wait_for("the slot to move on", async || {
+            self.run("SELECT pg_switch_wal()").await;
+            self.catch_up(&self.replica).await;
+            let has_moved = format!("SELECT restart_lsn > '{before}'::pg_lsn + 80e6 {slot}");
+            (self.run(&has_moved).await == ["t"]).then_some(())
+        })
+        .await;
+        self.run("CHECKPOINT").await;
+    }
+
+    /// A source with that cap, which enforces it only when it is asked to.
+    async fn with_a_capped_slot() -> Trio {
+        let settings = ["max_slot_wal_keep_size=64MB", "max_prepared_transactions=1", "checkpoint_timeout=1h"];
+        Trio::reading_wal_with(ORDERS, &[&settings[..], &["max_wal_size=10GB"]].concat()).await
+    }
+}
+
+#[tokio::test]
+async fn a_capped_slot_outlives_open_transactions_and_those_a_restart() {
+    let mut trio = Trio::with_a_capped_slot().await;
+    let (small, large) = (trio.begin("INSERT INTO orders VALUES (-1)").await, trio.begin(&many_orders(0)).await);
+    trio.pass_the_cap().await;
+    trio.wait_for_synced_spools().await;
+    trio.decoder.restart().await;
+    sql(&small, "UPDATE orders SET note = 'later' WHERE id = -1; COMMIT").await;
+    sql(&large, "COMMIT").await;
+    trio.assert_same("orders").await;
+    assert_eq!((trio.copies().await, trio.resumptions()), (0, 1), "{}", trio.decoder.log());
+}
+
+#[tokio::test]
+async fn an_outrun_transaction_that_has_lost_its_bookmark_costs_a_copy_only_if_it_commits() {
+    let mut trio = Trio::with_a_capped_slot().await;
+    let _aborted = trio.begin("INSERT INTO orders VALUES (1)").await;
+    trio.run("BEGIN; INSERT INTO orders VALUES (2); PREPARE TRANSACTION 'job'").await;
+    trio.pass_the_cap().await;
+    trio.postgres.restart().await;
+    trio.run("INSERT INTO orders VALUES (3)").await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 1);
+
+    trio.run("COMMIT PREPARED 'job'").await;
+    trio.decoder.wait_until("has copied again", |status| status.totals.base_backups == 2).await;
+    trio.assert_returns("orders").await;
+}
+
 #[tokio::test]
 async fn no_bookmark_is_trusted_once_the_server_has_restarted() {
     let mut trio = Trio::reading_wal_with(ORDERS, &["max_prepared_transactions=1"]).await;

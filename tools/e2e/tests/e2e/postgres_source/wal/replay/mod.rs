@@ -18,7 +18,7 @@ mod session;
 
 use rand::prelude::*;
 use recording::Recording;
-use search::{Coverage, restart_everywhere};
+use search::{Coverage, restart_everywhere, restart_everywhere_under_a_cap};
 
 use crate::harness::Postgres;
 
@@ -79,6 +79,24 @@ async fn jobs_with_savepoints_beside_small_commits() {
     )
     .await;
     assert!(coverage.resumed > 0 && coverage.with_backlog > 0 && coverage.following > 0);
+}
+
+#[tokio::test]
+async fn jobs_that_the_slot_outruns() {
+    let story = "c: INSERT INTO counted VALUES (5)
+         a: BEGIN; INSERT INTO counted VALUES (6)
+         b: BEGIN; CALL load('keyed', 10); SAVEPOINT s; CALL load('counted', 10)
+         c: CALL load('placed', 20); CALL load('placed', 30)
+         c: CALL load('placed', 40); CALL load('placed', 50)
+         c: CALL load('placed', 60); CALL load('placed', 70)
+         b: ROLLBACK TO s; UPDATE keyed SET n = 1 WHERE id = 11
+         c: CALL load('placed', 80); CALL load('placed', 90)
+         a: COMMIT
+         b: PREPARE TRANSACTION 'b'
+         c: DELETE FROM placed WHERE id = 1
+         b: COMMIT PREPARED 'b'";
+    let coverage = restart_everywhere_under_a_cap(&Recording::of(&mut source().await, TABLES, story).await);
+    assert!(coverage.outrun_and_resumed > 0 && coverage.outrun_and_lost > 0);
 }
 
 #[tokio::test]

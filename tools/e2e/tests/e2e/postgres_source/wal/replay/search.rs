@@ -5,7 +5,8 @@
 use super::recording::Recording;
 use super::session::{Checkpoints, Durable, Fault, Manner, Session};
 
-const FOLLOWING: Manner = Manner { follows_catalog: true, checkpoints: None, is_held_back: false, buffers_rows: true };
+const FOLLOWING: Manner =
+    Manner { follows_catalog: true, checkpoints: None, is_held_back: false, buffers_rows: true, cap_bytes: u64::MAX };
 const HELD_BACK: Manner = Manner { is_held_back: true, buffers_rows: false, ..FOLLOWING };
 const MANNERS: [Manner; 5] = [
     Manner { follows_catalog: false, ..FOLLOWING },
@@ -13,6 +14,13 @@ const MANNERS: [Manner; 5] = [
     HELD_BACK,
     Manner { checkpoints: Some(Checkpoints::AtEveryTurn), ..FOLLOWING },
     Manner { checkpoints: Some(Checkpoints::AtSomeCommits), ..HELD_BACK },
+];
+
+/// The slot outruns a transaction within a few steps.
+const CAPPED_MANNERS: [Manner; 3] = [
+    Manner { cap_bytes: 2400, ..MANNERS[0] },
+    Manner { cap_bytes: 2400, ..MANNERS[3] },
+    Manner { cap_bytes: 2400, ..MANNERS[4] },
 ];
 
 /// A fault, and the number of steps that the source takes before the next session.
@@ -39,6 +47,9 @@ pub struct Coverage {
     /// Those that went on from a checkpoint of the catalog, and of those, the ones that had a table copied.
     pub restored: usize,
     pub restored_with_copy: usize,
+    /// Those that began beyond the start of a job, and came to the end with no fresh copy, or needed one.
+    pub outrun_and_resumed: usize,
+    pub outrun_and_lost: usize,
 }
 
 struct Search<'a> {
@@ -52,8 +63,17 @@ struct Search<'a> {
 
 /// Panics if any restart, or any two, make the replica differ from the source.
 pub fn restart_everywhere(recording: &Recording) -> Coverage {
+    search(recording, &MANNERS)
+}
+
+/// The same behind a slot that may hold little. A session may then end by asking for a fresh copy.
+pub fn restart_everywhere_under_a_cap(recording: &Recording) -> Coverage {
+    search(recording, &CAPPED_MANNERS)
+}
+
+fn search(recording: &Recording, manners: &[Manner]) -> Coverage {
     let (mut coverage, tries_all) = (Coverage::default(), std::env::var_os("REPLAY_ALL").is_some());
-    for manner in MANNERS {
+    for &manner in manners {
         let mut search = Search { recording, manner, tries_all, path: Vec::new(), coverage: &mut coverage };
         search.explore(Durable::at_first(recording), Fault::OnlyOurs, 2);
     }
@@ -88,6 +108,9 @@ impl Search<'_> {
         self.coverage.following += usize::from(outcome.has_followed);
         self.coverage.restored += usize::from(outcome.has_restored);
         self.coverage.restored_with_copy += usize::from(outcome.has_restored && outcome.has_copied);
+        self.coverage.outrun_and_resumed +=
+            usize::from(outcome.began_outrun && outcome.has_resumed && !outcome.needs_fresh_copy);
+        self.coverage.outrun_and_lost += usize::from(outcome.needs_fresh_copy);
         if let Some(last) = outcome.frames.last().filter(|_| !outcome.is_done).cloned() {
             outcome.frames.extend(self.run_to_the_end(last, Fault::ServerCrashed));
         }

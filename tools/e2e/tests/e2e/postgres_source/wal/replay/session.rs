@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use freshet_pgwal::pages::Pages;
 use freshet_translate::following::{CatalogCheckpoint, CatalogReading, Feeder, Follower};
+use freshet_translate::lineage::{Landmark, Lineage};
 use freshet_translate::pgoutput::SourceXid;
 use freshet_translate::{
-    Awaited, Budget, Catalog, Encoding, ResumingJobs, Rows, Sequencer, Sizes, SourceSnapshot, Translator, WalLane,
-    WalNeed, WalReader, failover,
+    Awaited, Budget, Catalog, Encoding, Interruption, ResumingJobs, Rows, Sequencer, Sizes, SourceSnapshot, Translator,
+    WalLane, WalNeed, WalReader, failover,
 };
 use freshet_types::{Lsn, Restart, SourcePosition};
 
@@ -34,6 +35,8 @@ pub struct Manner {
     /// The source position stands still until a commit needs it to move, as behind a slow standby.
     pub is_held_back: bool,
     pub buffers_rows: bool,
+    /// The most WAL that the slot may hold.
+    pub cap_bytes: u64,
 }
 
 /// When the catalog gets a checkpoint.
@@ -78,6 +81,9 @@ pub struct Outcome {
     pub has_restored: bool,
     /// A table has lost its rows that had them when the session began.
     pub has_copied: bool,
+    /// The slot had outrun a job when the session began, and that job has committed without its bookmark.
+    pub began_outrun: bool,
+    pub needs_fresh_copy: bool,
     /// The replica has all of the last scene. If not, the story has restarted the server.
     pub is_done: bool,
 }
@@ -92,6 +98,7 @@ impl Durable {
         log.begin_copy_of_all(poller.tables.into_values().map(|(schema, _)| schema).collect());
         let catalog = log.catalog_mut();
         (catalog.is_whole, catalog.first_whole_xid) = (true, Some(scene.layout.next_xid));
+        catalog.lineage = Some(Lineage::new(0, String::new(), Landmark { lsn: Lsn::ZERO, fates: Vec::new() }));
         log.restart_at(scene.end);
         log.restart_from(Restart { from: scene.end, recent_from: scene.end, latest_old_xid: None });
         let (batch, mut replica) = (log.finish_frame(), Replica::default());
@@ -156,9 +163,11 @@ impl<'a> Session<'a> {
             None => (confirmed, WalReader::backlog_start(position, confirmed, is_job_running)),
         };
         let (has_resumed, had_backlog, has_restored) = (resumed.count() > 0, backlog_start.is_some(), feeder.is_some());
-        let outcome = Outcome { has_resumed, had_backlog, has_restored, ..Outcome::default() };
+        let began_outrun = durable.catalog.lineage.as_ref().is_some_and(|lineage| !lineage.outrun_jobs.is_empty());
+        let outcome = Outcome { has_resumed, had_backlog, has_restored, began_outrun, ..Outcome::default() };
         let mut reader = WalReader::new(recording.format, position, needed_from, backlog_start);
         reader.resume(resumed);
+        reader.cap_slot(manner.cap_bytes);
         if let Some(feeder) = feeder {
             reader.restore(feeder, &mut translator);
         }
@@ -193,6 +202,9 @@ impl<'a> Session<'a> {
         loop {
             while self.live_sent < self.scene().end {
                 self.take_turn();
+                if self.outcome.needs_fresh_copy {
+                    return;
+                }
             }
             match self.recording.scenes.get(self.durable.now + 1) {
                 Some(next) if next.restarts > self.scene().restarts => {
@@ -207,6 +219,9 @@ impl<'a> Session<'a> {
         for _ in 0..IDLE_TURNS_MAX {
             self.read_catalog(false);
             self.take_turn();
+            if self.outcome.needs_fresh_copy {
+                return;
+            }
             if self.durable.position.passed == self.scene().end && self.durable.replica.is_settled(self.scene()) {
                 self.outcome.is_done = true;
                 return;
@@ -222,6 +237,9 @@ impl<'a> Session<'a> {
 
     fn take_turn(&mut self) {
         self.translate();
+        if self.outcome.needs_fresh_copy {
+            return self.send();
+        }
         if self.manner.follows_catalog && !self.translator.is_following_catalog() {
             self.join();
         }
@@ -243,7 +261,12 @@ impl<'a> Session<'a> {
         let is_joining = self.reader.feeder().is_some() && !self.translator.is_following_catalog();
         let mut backlog_steps = if is_joining || live.is_none() { usize::MAX } else { 3 };
         loop {
-            match self.reader.read(&mut self.translator).unwrap() {
+            let need = self.reader.read(&mut self.translator);
+            if matches!(&need, Err(Interruption::Recopy(why)) if why.contains("whose bookmark is lost")) {
+                (self.outcome.needs_fresh_copy, self.outcome.is_done) = (true, true);
+                return;
+            }
+            match need.unwrap() {
                 WalNeed::Catalog(Awaited::Texts) => self.reader.feeder().unwrap().learn_texts(Vec::new()),
                 WalNeed::Catalog(Awaited::Reading | Awaited::Glance) => self.read_catalog(false),
                 WalNeed::Room => {}
