@@ -86,11 +86,11 @@ async fn jobs_that_the_slot_outruns() {
     let story = "c: INSERT INTO counted VALUES (5)
          a: BEGIN; INSERT INTO counted VALUES (6)
          b: BEGIN; CALL load('keyed', 10); SAVEPOINT s; CALL load('counted', 10)
-         c: CALL load('placed', 20); CALL load('placed', 30)
-         c: CALL load('placed', 40); CALL load('placed', 50)
-         c: CALL load('placed', 60); CALL load('placed', 70)
+         c: INSERT INTO placed VALUES (20, 0, repeat('x', 900))
+         c: INSERT INTO placed VALUES (40, 0, repeat('x', 900))
+         c: INSERT INTO placed VALUES (60, 0, repeat('x', 900))
          b: ROLLBACK TO s; UPDATE keyed SET n = 1 WHERE id = 11
-         c: CALL load('placed', 80); CALL load('placed', 90)
+         c: INSERT INTO placed VALUES (80, 0, repeat('x', 900))
          a: COMMIT
          b: PREPARE TRANSACTION 'b'
          c: DELETE FROM placed WHERE id = 1

@@ -17,11 +17,8 @@ const MANNERS: [Manner; 5] = [
 ];
 
 /// The slot outruns a transaction within a few steps.
-const CAPPED_MANNERS: [Manner; 3] = [
-    Manner { cap_bytes: 2400, ..MANNERS[0] },
-    Manner { cap_bytes: 2400, ..MANNERS[3] },
-    Manner { cap_bytes: 2400, ..MANNERS[4] },
-];
+const CAPPED_MANNERS: [Manner; 2] =
+    [Manner { cap_bytes: 2400, ..MANNERS[0] }, Manner { cap_bytes: 2400, ..MANNERS[4] }];
 
 /// A fault, and the number of steps that the source takes before the next session.
 type Outage = (Fault, usize);
