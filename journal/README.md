@@ -172,6 +172,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [420](420-a-third-plan.md) A third plan, and three differences that stay
 - [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
 - [511](511-four-crates-of-sql.md) Four crates of SQL, and one walk
+- [580](580-a-long-read-gives-up-its-place.md) A long read gives up its place
 
 ## Memory
 
@@ -280,6 +281,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
 - [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
 - [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
+- [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
 
