@@ -29,7 +29,7 @@ the slot moves. At the commit, a session that knows it only from a later place h
 - **Only the tables that it wrote** would need those in the list too, at every round. That is the next step, if this ever proves common.
 - **The latest outrun id in place of a list** would blame an older transaction that had yet to write.
 
-The list is in the lineage, which a fresh copy replaces. The catalog's last field is already left out while empty, so none can follow it.
+The list is in the lineage, which a fresh copy replaces.
 
 ## Tested
 
