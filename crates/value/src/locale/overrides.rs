@@ -130,6 +130,11 @@ impl SourceOverrides {
         self.general().other_names.altered_text_search.contains(name)
     }
 
+    /// Whether any built-in configuration of text search has been altered.
+    pub fn have_any_altered_text_search(&self) -> bool {
+        !self.general().other_names.altered_text_search.is_empty()
+    }
+
     /// The digests of the view's definition: one, or several while it is changing.
     pub fn view_digests(&self, schema: &str, name: &str) -> impl Iterator<Item = i64> {
         self.to_answer(|| Question::View(schema.into(), name.into())).view_digests(schema, name)
