@@ -14,6 +14,7 @@
 mod choice;
 mod decoding;
 mod followers;
+mod opened;
 mod options;
 mod reorder_buffer;
 mod sealers;
@@ -36,6 +37,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::decoding::Decoding;
 pub use crate::followers::Followers;
+pub use crate::opened::OpenedFrame;
 pub use crate::options::DecoderOptions;
 pub use crate::sealers::Durability;
 pub use crate::shell::{Decoder, FrontEnd, Shell, StreamEnd};

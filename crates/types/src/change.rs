@@ -81,6 +81,7 @@ pub struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
+    #[inline]
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.op as u8);
         put_varint(out, self.table.0);

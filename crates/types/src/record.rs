@@ -216,10 +216,14 @@ impl Record {
     /// How many LSNs the record occupies; never zero.
     pub fn span(&self) -> u64 {
         match self {
-            Record::Commit { changes, .. } => changes.len() as u64 + 1,
+            Record::Commit { changes, .. } => Record::commit_span(changes),
             Record::Changes { run, .. } => run.length.into(),
             _ => 1,
         }
+    }
+
+    pub(crate) fn commit_span(changes: &[u8]) -> u64 {
+        changes.len() as u64 + 1
     }
 
     /// The transaction whose spool the record belongs in, or `None` if it belongs in the commit log.
@@ -233,11 +237,9 @@ impl Record {
     /// `previous` is the last source commit of the frame so far.
     pub(crate) fn encode(&self, out: &mut Vec<u8>, previous: &mut SourceCommit) {
         let tag_at = out.len();
-        self.encode_required(out);
+        self.encode_required(out, previous);
         match self {
-            Record::Commit { source: Some(source), .. } | Record::StreamCommit { source: Some(source), .. } => {
-                source.encode(out, previous);
-            }
+            Record::StreamCommit { source: Some(source), .. } => source.encode(out, previous),
             Record::Epoch { kept, .. } | Record::Term { kept, .. } if !kept.is_empty() => {
                 put_varint(out, kept.len() as u64);
                 kept.iter().for_each(|xid| put_varint(out, xid.0.0));
@@ -247,12 +249,22 @@ impl Record {
         out[tag_at] |= tag::EXTENDED;
     }
 
-    fn encode_required(&self, out: &mut Vec<u8>) {
+    /// Encodes a whole [`Record::Commit`].
+    pub(crate) fn encode_commit(
+        changes: &[u8],
+        source: Option<SourceCommit>,
+        out: &mut Vec<u8>,
+        previous: &mut SourceCommit,
+    ) {
+        out.push(if source.is_some() { tag::COMMIT | tag::EXTENDED } else { tag::COMMIT });
+        put_counted(out, changes);
+        source.into_iter().for_each(|source| source.encode(out, previous));
+    }
+
+    /// Leaves out the optional field of any record but a small commit.
+    fn encode_required(&self, out: &mut Vec<u8>, previous: &mut SourceCommit) {
         match self {
-            Record::Commit { changes, .. } => {
-                out.push(tag::COMMIT);
-                put_counted(out, changes);
-            }
+            Record::Commit { changes, source } => Record::encode_commit(changes, *source, out, previous),
             Record::Begin => out.push(tag::BEGIN),
             Record::Changes { xid, run } => {
                 out.push(tag::CHANGES);

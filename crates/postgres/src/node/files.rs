@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_decoder::{Durability, Shell, Sorter};
+use freshet_decoder::{Durability, OpenedFrame, Shell, Sorter};
 use freshet_env::Env;
 use freshet_log::{Next, control};
 use freshet_stream::Stream;
@@ -153,7 +153,7 @@ impl Files {
     /// On return the frames are durable. They bring `catalogs` into force, and end with `source_position`.
     pub async fn append(
         &mut self,
-        frames: &[Frame],
+        frames: Vec<OpenedFrame>,
         mut catalogs: Vec<CatalogVersion>,
         source_position: SourcePosition,
     ) -> Result<(), Fault> {
@@ -165,7 +165,7 @@ impl Files {
         if self.protections.is_none() || !catalogs.is_empty() && latest.may_protect_otherwise(&self.catalog.1) {
             self.keep_protections(&latest)?;
         }
-        self.sorter.sort(frames, Durability::Beforehand).await?;
+        self.sorter.sort_opened(frames, Durability::Beforehand).await?;
         let finished = self.catalog.1.finished_copy();
         self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
         self.hold_copy(finished);

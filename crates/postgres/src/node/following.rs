@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use freshet_decoder::OpenedFrame;
 use freshet_env::Priority;
 use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, Request, STALE_AFTER, Sender};
 use freshet_stream::Stream;
@@ -77,7 +78,8 @@ impl Node {
                     broken = &mut bulk_ended => return Err(broken.unwrap_or(Fault::Stopping.into())),
                 };
                 if let Some(last) = frames.last() {
-                    self.append(files, &frames, catalogs, source_position_ending(last)?).await?;
+                    let opened = frames.iter().map(OpenedFrame::of).collect::<Result<_, _>>().map_err(Fault::from)?;
+                    self.append(files, opened, catalogs, source_position_ending(last)?).await?;
                     // The other node has these too, so neither can go on without them.
                     stream.release();
                     self.shell.trouble.clear();

@@ -42,14 +42,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use files::{CatalogVersion, Files};
-use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
+use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, OpenedFrame, Shell, StreamEnd};
 use freshet_env::{Env, Listener};
 use freshet_log::names::KeptNames;
 use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
 use freshet_stream::{LatestVouch, role_names};
 use freshet_translate::{Budget, Spill};
-use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
+use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint, SourcePosition, TableState};
 use futures::TryFutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -417,7 +417,7 @@ impl Node {
     async fn append(
         &self,
         files: &mut Files,
-        frames: &[Frame],
+        frames: Vec<OpenedFrame>,
         catalogs: Vec<CatalogVersion>,
         source_position: SourcePosition,
     ) -> Result<(), Fault> {

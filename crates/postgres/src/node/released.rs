@@ -26,7 +26,7 @@ impl Released {
         Released { catalog, catalog_since: passed, since: passed, passed, commits: VecDeque::new(), end }
     }
 
-    pub fn extend(&mut self, Batch { frame, source_position, catalog, committed }: Batch) {
+    pub fn extend(&mut self, Batch { frame, source_position, catalog, committed, .. }: Batch) {
         if let Some(catalog) = catalog {
             // A copy of all tables puts the stream at another place in the WAL, and hides its commits.
             let copy_of = |it: &Catalog| (it.whole_copy(), it.is_hidden());
