@@ -259,7 +259,10 @@ impl Cursor {
                     return Ok(Stop::Catalog(awaited));
                 }
                 if commit.translate_rows(&mut self.readers, translator)? {
-                    self.committing.take().expect("it was found above").finish(&mut self.readers, translator)?;
+                    let finished = commit.finish(&mut self.readers, translator);
+                    self.open.recycle(&mut commit.transaction, &translator.budget);
+                    self.committing = None;
+                    finished?;
                 }
                 continue;
             }

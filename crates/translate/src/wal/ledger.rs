@@ -62,6 +62,17 @@ impl Ledger {
         }
     }
 
+    /// An empty ledger, which has this one's memory unless that is much.
+    pub fn emptied(mut self) -> Ledger {
+        const ENTRIES_KEPT_MAX: usize = 64;
+        if self.entries.capacity() > ENTRIES_KEPT_MAX {
+            return Ledger::default();
+        }
+        self.entries.clear();
+        self.earlier.clear();
+        self
+    }
+
     /// The deliveries that survive.
     pub fn deliveries(&self) -> impl Iterator<Item = Delivery> {
         self.entries.iter().map(|&(_, delivery)| delivery)
