@@ -10,6 +10,7 @@
 //! Whatever it does not know is an error, and never a guess. The WAL holds other databases' rows and the verifiers of
 //! passwords, so no error quotes it, and nothing here that holds its bytes can be printed.
 
+pub mod checked;
 pub mod event;
 mod fields;
 pub mod pages;

@@ -72,6 +72,9 @@ impl Translation<'_> {
                 Ok(())
             };
             self.outlet.meanwhile(&mut self.translator.log, input).await??;
+            if batch.is_empty() && feed.has_unread() {
+                batch = arrived.try_recv().unwrap_or_default();
+            }
             are_roles_overdue &= settings.is_none();
             let miscounts = std::mem::take(&mut *self.session.status.miscounts.lock());
             let taken = settings.map_or(Ok(()), |settings| self.translator.take_settings(&settings));

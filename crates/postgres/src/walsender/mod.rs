@@ -14,20 +14,22 @@ mod replay_gate;
 pub(crate) mod sender_room;
 pub(crate) mod standby_lag;
 pub(crate) mod standby_receipts;
+mod traffic;
 pub(crate) mod xact_status;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use freshet_env::Env;
+use freshet_env::{Env, Priority};
 use freshet_pgwal::pages::Pages;
 use freshet_types::{Lsn, SourcePosition, Timestamp};
 use futures::future::OptionFuture;
 use postgres_protocol::message::frontend::{self, CopyData};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::connection::{Connection, SILENCE_MAX, in_time, wal};
@@ -36,6 +38,7 @@ use gatherer::{Gatherer, Step};
 use pacing::{Pacer, Read};
 use prober::{PERIOD, SlotStatus};
 use replay_gate::ReplayGate;
+use traffic::Traffic;
 
 /// Reports slow down to this while the sender is silent. Each one sets back the timer after which the source's kernel
 /// would send into a window that is nearly shut, so a quick succession could keep it waiting for ever (journal/89).
@@ -139,67 +142,124 @@ async fn is_near(connection: &mut Connection) -> Result<bool> {
 ///
 /// Until that moves, the slot stays at `start`. What an earlier session left may be of another history than this
 /// source's, and a slot that is confirmed can no longer be asked.
+///
+/// If it `may_move`, a physical sender that is busy is read on a thread of its own.
 pub(crate) async fn run(
     env: &Env,
     mut sender: Sender,
     start: Lsn,
     mut gatherer: Gatherer,
     durable: watch::Receiver<SourcePosition>,
-    slot: &SlotStatus,
+    slot: Arc<SlotStatus>,
+    may_move: bool,
 ) -> Result<Infallible> {
     let (gate, watching_replay) = sender.replay.take().map(ReplayGate::new).unzip();
     gatherer.gate = gate;
+    slot.received.store(0, Relaxed);
+    let (now, inherited) = (Instant::now(), durable.borrow().needed_from());
+    let traffic = (may_move && sender.pacer.is_none()).then(|| Traffic::since(now));
+    let (env, confirmed, next) = (env.clone(), start, start);
+    let (next_known_at, report_due, heard) = (now, now, now);
+    let exchange = Exchange {
+        env,
+        sender,
+        gatherer,
+        durable,
+        slot,
+        traffic,
+        start,
+        inherited,
+        confirmed,
+        next,
+        next_known_at,
+        report_due,
+        heard,
+    };
     tokio::select! {
         Some(ended) = OptionFuture::from(watching_replay) => ended,
-        ended = exchange(env, sender, start, gatherer, durable, slot) => ended,
+        ended = Box::new(exchange).run_here_or_apart() => ended,
     }
 }
 
-async fn exchange(
-    env: &Env,
-    mut sender: Sender,
-    start: Lsn,
-    mut gatherer: Gatherer,
+/// All that reading a sender and reporting to it takes, so that it can move from thread to thread.
+struct Exchange {
+    env: Env,
+    sender: Sender,
+    gatherer: Gatherer,
     durable: watch::Receiver<SourcePosition>,
-    slot: &SlotStatus,
-) -> Result<Infallible> {
-    let (mut report_due, mut heard) = (Instant::now(), Instant::now());
-    let inherited = durable.borrow().needed_from();
-    let (mut confirmed, mut next, mut next_known_at) = (start, start, Instant::now());
-    slot.received.store(0, Relaxed);
-    loop {
-        tokio::select! {
-            biased;
-            () = sleep_until(report_due) => {
-                if slot.has_been_probed_since(next_known_at) {
-                    confirmed = next;
-                    next = Some(durable.borrow().needed_from()).filter(|&it| it != inherited).unwrap_or(start);
-                    next = next.min(Lsn(slot.confirmable.load(Relaxed)).max(start));
-                    next_known_at = Instant::now();
-                }
-                report(&mut sender.connection, confirmed, env.clock.now()).await?;
-                if gatherer.is_full() {
-                    heard = Instant::now();
-                } else if heard.elapsed() > 2 * SILENCE_MAX {
-                    return Err(Interruption::Reconnect("its sender has gone silent".into()));
-                }
-                report_due = Instant::now() + (heard.elapsed() / 2).clamp(PERIOD, REPORT_GAP_MAX);
-            }
-            stepped = gatherer.step(&mut sender.connection) => {
-                heard = Instant::now();
-                report_due = report_due.min(heard + PERIOD);
-                match (stepped?, &mut sender.pacer) {
-                    (Step::Stopped, _) => in_time(sender.go_on()).await?,
-                    (_, Some(pacer)) if gatherer.is_full() => pacer.read_freely(heard),
-                    (Step::Read { bytes, stamp }, Some(pacer)) => {
-                        let received = slot.received.fetch_max(stamp.lsn.0, Relaxed).max(stamp.lsn.0);
-                        let is_behind = received < slot.flushed_earlier.load(Relaxed);
-                        gatherer.pause(pacer.pause_after(Read { at: heard, bytes, sent_at: stamp.sent_at, is_behind }));
-                    }
-                    _ => {}
-                }
+    slot: Arc<SlotStatus>,
+    /// `None` if it stays on its thread.
+    traffic: Option<Traffic>,
+    start: Lsn,
+    /// What was durable when the session began.
+    inherited: Lsn,
+    confirmed: Lsn,
+    /// It is confirmed once the slot has been probed since `next_known_at`.
+    next: Lsn,
+    next_known_at: Instant,
+    report_due: Instant,
+    heard: Instant,
+}
+
+impl Exchange {
+    /// A quiet sender's messages cross no thread. A busy one's would cost the translator a third of its time, and more with TLS.
+    async fn run_here_or_apart(mut self: Box<Self>) -> Result<Infallible> {
+        loop {
+            self.run_while_busy_is(false).await?;
+            let (env, (give_back, given_back)) = (self.env.clone(), oneshot::channel());
+            let _reader = env.spawn("wal reader", Priority::Normal, async move {
+                let _ = give_back.send(self.run_while_busy_is(true).await.map(|()| self));
+                Ok(())
+            });
+            self = given_back.await.map_err(|_| Interruption::Reconnect("the decoder is stopping".into()))??;
+        }
+    }
+
+    async fn run_while_busy_is(&mut self, is_busy: bool) -> Result<()> {
+        while self.traffic.as_ref().is_some_and(Traffic::is_busy) == is_busy {
+            tokio::select! {
+                biased;
+                () = sleep_until(self.report_due) => self.report().await?,
+                stepped = self.gatherer.step(&mut self.sender.connection) => self.note(stepped?).await?,
             }
         }
+        Ok(())
+    }
+
+    async fn report(&mut self) -> Result<()> {
+        let Exchange { slot, start, inherited, .. } = self;
+        if slot.has_been_probed_since(self.next_known_at) {
+            self.confirmed = self.next;
+            let durable = Some(self.durable.borrow().needed_from()).filter(|it| it != inherited).unwrap_or(*start);
+            self.next = durable.min(Lsn(slot.confirmable.load(Relaxed)).max(*start));
+            self.next_known_at = Instant::now();
+        }
+        report(&mut self.sender.connection, self.confirmed, self.env.clock.now()).await?;
+        if self.gatherer.is_full() {
+            self.heard = Instant::now();
+        } else if self.heard.elapsed() > 2 * SILENCE_MAX {
+            return Err(Interruption::Reconnect("its sender has gone silent".into()));
+        }
+        self.report_due = Instant::now() + (self.heard.elapsed() / 2).clamp(PERIOD, REPORT_GAP_MAX);
+        self.traffic.iter_mut().for_each(|traffic| traffic.note(0, Instant::now()));
+        Ok(())
+    }
+
+    async fn note(&mut self, step: Step) -> Result<()> {
+        let (heard, gatherer, slot) = (Instant::now(), &mut self.gatherer, &self.slot);
+        match (step, &mut self.sender.pacer) {
+            (Step::Stopped, _) => in_time(self.sender.go_on()).await?,
+            (_, Some(pacer)) if gatherer.is_full() => pacer.read_freely(heard),
+            (Step::Read { bytes, stamp }, Some(pacer)) => {
+                let received = slot.received.fetch_max(stamp.lsn.0, Relaxed).max(stamp.lsn.0);
+                let is_behind = received < slot.flushed_earlier.load(Relaxed);
+                gatherer.pause(pacer.pause_after(Read { at: heard, bytes, sent_at: stamp.sent_at, is_behind }));
+            }
+            (Step::Read { bytes, .. }, None) => self.traffic.iter_mut().for_each(|traffic| traffic.note(bytes, heard)),
+            (Step::Other, _) => {}
+        }
+        (self.heard, self.report_due) = (heard, self.report_due.min(heard + PERIOD));
+        Ok(())
     }
 }
 

@@ -10,9 +10,12 @@ use freshet_types::{CommitRecord, Lsn, Malformed};
 use super::WalFormat;
 use super::bookmark::Bookmarker;
 use super::commit::{Awaited, Commit};
+use super::conversions::{Converted, Guesses};
+use super::input::Input;
 use super::new_files::{OpenCatalog, Sight};
-use super::open::{Open, OpenTransactions};
+use super::open::{Open, OpenTransactions, Origin};
 use super::rows::RowReaders;
+use super::slice::Records;
 use super::subxids::Subxids;
 use crate::following::{CatalogCheckpoint, Feeder, Migration, OpenView, Proof};
 use crate::lineage::Loss;
@@ -45,7 +48,7 @@ pub(super) struct Cursor {
     latest_commit: CommitRecord,
     /// The records up to here are read only for the feeder.
     takes_from: Lsn,
-    pages: Pages,
+    input: Input,
     database: Oid,
     scope: Scope,
     /// The transactions that have ended for this snapshot are [passed over](Cursor::pass_over).
@@ -97,18 +100,6 @@ impl Scope {
     }
 }
 
-/// `message` is the body of one CopyData from a physical sender.
-pub fn push_wal(pages: &mut Pages, message: Bytes) -> Result<(), Malformed> {
-    const HEADER_BYTES: usize = 25;
-    match message.split_first().and_then(|(kind, rest)| Some((kind, rest.first_chunk()?))) {
-        Some((b'k', _)) => Ok(()),
-        Some((b'w', &start)) if message.len() >= HEADER_BYTES => {
-            pages.push(Lsn(u64::from_be_bytes(start)), message.slice(HEADER_BYTES..))
-        }
-        _ => Err(Malformed("unknown kind of replication message")),
-    }
-}
-
 impl Cursor {
     /// `from` is where a record starts or ends. It takes no commit until it is told where to.
     pub fn new(format: WalFormat, from: Lsn, scope: Scope) -> Cursor {
@@ -124,7 +115,7 @@ impl Cursor {
             checkpoint: None,
             latest_commit: CommitRecord::default(),
             takes_from: from,
-            pages,
+            input: Input::new(pages),
             database,
             scope,
             past: None,
@@ -145,7 +136,7 @@ impl Cursor {
 
     /// Takes a feeder from a checkpoint, and goes back as far as that needs. Call this before any bytes are pushed.
     pub fn restore(&mut self, format: WalFormat, feeder: Feeder) {
-        self.pages = Pages::new(format.version, format.segment_bytes, self.end().min(feeder.needed_from()));
+        self.input = Input::new(Pages::new(format.version, format.segment_bytes, self.end().min(feeder.needed_from())));
         self.feeder = Some(feeder.into());
     }
 
@@ -218,13 +209,13 @@ impl Cursor {
     pub fn plan_bookmarks(&mut self, translator: &Translator) {
         if let Some(bookmarker) = self.bookmarker.as_mut().filter(|_| !self.open.has_due() && self.committing.is_none())
         {
-            bookmarker.plan(&mut self.open, self.pages.end(), translator);
+            bookmarker.plan(&mut self.open, self.input.end(), translator);
         }
     }
 
     /// Of the last record that it has read.
     pub fn end(&self) -> Lsn {
-        self.pages.end()
+        self.input.end()
     }
 
     /// The other has read up to the same place, for the transactions that this one has not.
@@ -236,7 +227,32 @@ impl Cursor {
     }
 
     pub fn push(&mut self, message: Bytes) -> Result<(), Malformed> {
-        push_wal(&mut self.pages, message)
+        self.input.push(message)
+    }
+
+    /// How workers are to convert rows.
+    pub fn guesses(&self) -> Guesses {
+        self.readers.conversions.guesses.clone()
+    }
+
+    /// Takes what a worker has made of the messages that will be pushed next. It goes unused while the
+    /// source's history is being checked, since that looks at every record.
+    pub fn expect(&mut self, records: Records, converted: Converted) {
+        let is_catching_up = self.feeder.as_ref().is_some_and(|feeder| feeder.is_catching_up());
+        if self.awaited.is_none() && self.copied_at.is_none() && self.end() >= self.takes_from && !is_catching_up {
+            self.input.expect(records, self.readers.conversions.add(converted));
+        }
+    }
+
+    /// Drops the workers' conversions that no buffer needs, and any beyond `bytes_max`.
+    pub fn trim_conversions(&mut self, bytes_max: usize) {
+        if !self.readers.conversions.is_empty() && !self.input.has_slice() {
+            self.readers.conversions.trim(self.open.oldest_ticket(), bytes_max);
+        }
+    }
+
+    pub fn rows_from_workers(&self) -> u64 {
+        self.readers.conversions.rows_taken
     }
 
     /// `limit` is the end of a record.
@@ -248,7 +264,7 @@ impl Cursor {
             if self.open.has_due() {
                 let ready = self.open.stream(translator, |xid, open, to| stream(xid, open, &mut self.readers, to))?;
                 if let Some((xid, bookmarker)) = ready.zip(self.bookmarker.as_mut()) {
-                    bookmarker.leave(xid, &mut self.open, self.pages.end(), translator);
+                    bookmarker.leave(xid, &mut self.open, self.input.end(), translator);
                 }
                 continue;
             }
@@ -281,10 +297,10 @@ impl Cursor {
 
     fn read_record(&mut self, translator: &mut Translator) -> Result<Option<Stop>> {
         let is_only_for_feeder = self.end() < self.takes_from;
-        let record = match self.pages.next_record() {
-            Ok(Some(record)) => record,
+        let (record, ticket) = match self.input.next_record() {
+            Ok(Some(next)) => next,
             Ok(None) => {
-                self.pages.take_subxids(|start, subxids| {
+                self.input.end_message(|start, subxids| {
                     if std::mem::replace(&mut self.listed.0, start) != start {
                         self.listed.1 = Subxids::default();
                     }
@@ -298,7 +314,7 @@ impl Cursor {
             Err(Error::Damaged(_)) if self.awaited.is_some() => {
                 return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
             }
-            Err(error) => return Err(interruption(error, self.pages.end())),
+            Err(error) => return Err(interruption(error, self.input.end())),
         };
         let event = Event::of(&record).map_err(|error| interruption(error, record.start))?;
         let commit_record = |ending: &Ending| CommitRecord {
@@ -397,7 +413,8 @@ impl Cursor {
                         self.open.lose_track_of_files(top, record.start);
                     }
                     let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
-                    self.open.add(top, record.xid, record.start, event, translator, catalog)?;
+                    let origin = Origin { top, xid: record.xid, lsn: record.start, ticket };
+                    self.open.add(origin, event, translator, catalog)?;
                 }
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {

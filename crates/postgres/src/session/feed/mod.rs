@@ -30,12 +30,17 @@ use crate::{FrontEnd, Result};
 #[async_trait]
 pub(super) trait Feed: Send {
     /// Translates these messages of the slot's sender, and any other input that has arrived.
-    /// There may be no message.
+    /// There may be no message. If there are any, it may leave some [unread](Feed::has_unread).
     async fn translate(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()>;
 
     /// Waits for input from elsewhere than the slot's sender. Loses nothing if it is cancelled.
     async fn await_input(&mut self) -> Result<()> {
         std::future::pending().await
+    }
+
+    /// Whether it has kept messages for the next call. [`Feed::await_input`] then returns at once.
+    fn has_unread(&self) -> bool {
+        false
     }
 
     /// Notes that the stream has every commit from before this moment.

@@ -16,7 +16,7 @@ use checkpointer::Checkpointer;
 use flood::FloodWatch;
 use freshet_env::{Priority, Task};
 use freshet_translate::following::Feeder;
-use freshet_translate::{Awaited, Resumed, ResumingJobs, Translator, WalFormat, WalLane, WalNeed, WalReader};
+use freshet_translate::{Awaited, Resumed, ResumingJobs, Slicer, Translator, WalFormat, WalLane, WalNeed, WalReader};
 use freshet_types::{Lsn, SourcePosition};
 use futures::future::{BoxFuture, OptionFuture};
 use joining::{Circumstances, Joining, Step};
@@ -40,6 +40,7 @@ const REJOIN_PAUSE_MAX: Duration = Duration::from_secs(600);
 
 struct WalFeed {
     reader: WalReader,
+    slicer: Slicer,
     backlog: Option<Backlog>,
     status: Arc<SessionStatus>,
     circumstances: Circumstances,
@@ -91,6 +92,7 @@ pub(super) async fn start<'a>(mut opening: Opening<'_>, to: &mut Translation<'a>
     let sender = opening.slot.start_physical(reader.live_from()).await?;
     let feed = Box::new(WalFeed {
         reader,
+        slicer: Slicer::new(&session.env, format, &session.status.budget, session.status.budget.workers()),
         backlog,
         status: session.status.clone(),
         circumstances,
@@ -173,7 +175,11 @@ impl Feed for WalFeed {
     }
 
     async fn await_input(&mut self) -> Result<()> {
-        self.await_backlog().await
+        if self.has_unread() { Ok(()) } else { self.await_backlog().await }
+    }
+
+    fn has_unread(&self) -> bool {
+        !self.slicer.is_empty()
     }
 
     fn note_current(&mut self, at: Instant) {
@@ -192,9 +198,11 @@ impl WalFeed {
         Ok(to.translator.is_following_catalog())
     }
 
-    /// Translates all that has arrived on either lane.
+    /// Translates what has arrived on either lane. If the sender has brought more this time, the slices that
+    /// workers have at the end are left for the next call, so that they need not wait for it.
     async fn read(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()> {
-        let mut messages = messages.into_iter();
+        let (may_leave_some, mut has_pushed) = (!messages.is_empty(), false);
+        self.slicer.extend(messages);
         loop {
             let (version, position) = (to.translator.log.catalog_version(), to.translator.log.position());
             let mut need = self.reader.read(&mut to.translator);
@@ -214,13 +222,19 @@ impl WalFeed {
                 Ok(WalNeed::Bytes(WalLane::Backlog)) => {
                     to.outlet.meanwhile(&mut to.translator.log, self.await_backlog()).await??;
                 }
-                Ok(WalNeed::Bytes(WalLane::Live)) => match messages.next() {
-                    Some(message) => {
-                        self.flood.note_wal(message.len());
-                        self.reader.push(WalLane::Live, message)?;
+                Ok(WalNeed::Bytes(WalLane::Live)) => {
+                    if may_leave_some && has_pushed && self.slicer.runs_low() {
+                        return Ok(());
                     }
-                    None => return Ok(()),
-                },
+                    if self.slicer.is_at_slice() {
+                        // Only this thread learns that the sender's socket has more, whichever reads it.
+                        tokio::task::yield_now().await;
+                    }
+                    let Some(message) = self.slicer.next(&mut self.reader).await else { return Ok(()) };
+                    self.flood.note_wal(message.len());
+                    self.reader.push(WalLane::Live, message)?;
+                    has_pushed = true;
+                }
                 Err(interruption) => return to.outlet.send(&mut to.translator.log).await.and(Err(interruption)),
             }
             to.send_if_full().await?;
@@ -306,7 +320,7 @@ impl Backlog {
             // It has no slot, so what it confirms means nothing.
             let (_, unmoving) = watch::channel(SourcePosition::default());
             let Err(interruption) =
-                walsender::run(&task_env, sender, from, gatherer, unmoving, &Default::default()).await;
+                walsender::run(&task_env, sender, from, gatherer, unmoving, Arc::default(), false).await;
             let _ = end.send(interruption);
             Ok(())
         });

@@ -15,6 +15,7 @@ mod recording;
 mod replica;
 mod search;
 mod session;
+mod slices;
 
 use rand::prelude::*;
 use recording::Recording;

@@ -108,7 +108,12 @@ impl Recording {
 
     /// A sender's message with the WAL from `sent` to the next scene. Moves `sent` there.
     pub fn next_message(&self, sent: &mut Lsn) -> Bytes {
-        let start = std::mem::replace(sent, self.scenes[self.scene_at(*sent + 1)].end);
+        self.message_up_to(self.scenes[self.scene_at(*sent + 1)].end, sent)
+    }
+
+    /// The same up to any place.
+    pub fn message_up_to(&self, end: Lsn, sent: &mut Lsn) -> Bytes {
+        let start = std::mem::replace(sent, end);
         let [from, to] = [start, *sent].map(|lsn| (lsn.0 - Pages::page_of(self.redo).0) as usize);
         [b"w", &start.0.to_be_bytes()[..], &[0; 16], &self.wal[from..to]].concat().into()
     }

@@ -5,7 +5,8 @@
 use super::recording::Recording;
 use super::session::{Checkpoints, Durable, Fault, Manner, Session};
 
-const FOLLOWING: Manner = Manner { follows_catalog: true, checkpoints: None, is_held_back: false, buffers_rows: true };
+pub const FOLLOWING: Manner =
+    Manner { follows_catalog: true, checkpoints: None, is_held_back: false, buffers_rows: true, slicing: None };
 const HELD_BACK: Manner = Manner { is_held_back: true, buffers_rows: false, ..FOLLOWING };
 const MANNERS: [Manner; 5] = [
     Manner { follows_catalog: false, ..FOLLOWING },

@@ -3,14 +3,17 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use freshet_env::Env;
 use freshet_pgwal::pages::Pages;
 use freshet_translate::following::{CatalogCheckpoint, CatalogReading, Feeder, Follower};
 use freshet_translate::pgoutput::SourceXid;
 use freshet_translate::{
-    Awaited, Budget, Catalog, Encoding, ResumingJobs, Rows, Sequencer, Sizes, SourceSnapshot, Translator, WalLane,
-    WalNeed, WalReader, failover,
+    Awaited, Budget, Catalog, Encoding, ResumingJobs, Rows, Sequencer, Sizes, Slicer, SourceSnapshot, Translator,
+    WalLane, WalNeed, WalReader, failover,
 };
-use freshet_types::{Lsn, Restart, SourcePosition};
+use freshet_types::{Frame, Lsn, Restart, SourcePosition};
+use futures::executor::block_on;
 
 use super::copier::Copier;
 use super::poller::{Poller, choices, new_judge};
@@ -18,9 +21,19 @@ use super::recording::{Recording, Scene};
 use super::replica::{FIRST_POSITION, Replica};
 
 /// Each row makes a run and each record a frame. A job gets a bookmark at every chance, and is soon old.
-const TINY: Sizes = Sizes { run_bytes: 1, frame_bytes: 1, recent_wal_bytes: 600, round_wal_bytes: 1, round_factor: 0 };
+const TINY: Sizes =
+    Sizes { run_bytes: 1, frame_bytes: 1, recent_wal_bytes: 600, round_wal_bytes: 1, round_factor: 0, ..Sizes::USUAL };
 /// So that some rows are still buffered at their commit, and some transactions stay small.
 const SMALL: Sizes = Sizes { run_bytes: 320, ..TINY };
+/// For stories of some megabytes. Columns are never put away, since the whole process counts those.
+const SLICED: Sizes = Sizes {
+    run_bytes: 20 << 10,
+    frame_bytes: 8 << 10,
+    recent_wal_bytes: 100 << 10,
+    round_wal_bytes: 100 << 10,
+    unpacked_columns: usize::MAX,
+    ..TINY
+};
 /// Of a session, once its source has come to the last scene.
 const IDLE_TURNS_MAX: usize = 8;
 
@@ -34,6 +47,17 @@ pub struct Manner {
     /// The source position stands still until a commit needs it to move, as behind a slow standby.
     pub is_held_back: bool,
     pub buffers_rows: bool,
+    /// If there is none, the WAL comes in one message for each scene.
+    pub slicing: Option<Slicing>,
+}
+
+/// All the WAL that the source has comes at once, and passes through the real workers.
+#[derive(Clone, Copy, Debug)]
+pub struct Slicing {
+    /// A message ends at each multiple of this.
+    pub message_bytes: u64,
+    pub slice_bytes: usize,
+    pub workers: usize,
 }
 
 /// When the catalog gets a checkpoint.
@@ -72,6 +96,9 @@ pub enum Fault {
 #[derive(Default)]
 pub struct Outcome {
     pub frames: Vec<Durable>,
+    /// The frames themselves, if the WAL was sliced.
+    pub stream: Vec<Frame>,
+    pub rows_from_workers: u64,
     pub has_resumed: bool,
     pub had_backlog: bool,
     pub has_followed: bool,
@@ -107,6 +134,7 @@ pub struct Session<'a> {
     durable: Durable,
     translator: Translator,
     reader: WalReader,
+    slicer: Option<Slicer>,
     poller: Poller,
     copier: Copier,
     /// How far each lane's sender has come.
@@ -124,7 +152,9 @@ impl<'a> Session<'a> {
     pub fn run(recording: &'a Recording, manner: Manner, durable: Durable, fault: Fault) -> Outcome {
         let mut session = Session::start(recording, manner, durable, fault);
         session.stream();
-        Outcome { has_followed: session.translator.is_following_catalog(), ..session.outcome }
+        let (has_followed, rows_from_workers) =
+            (session.translator.is_following_catalog(), session.reader.rows_from_workers());
+        Outcome { has_followed, rows_from_workers, ..session.outcome }
     }
 
     fn start(recording: &'a Recording, manner: Manner, mut durable: Durable, fault: Fault) -> Session<'a> {
@@ -139,7 +169,11 @@ impl<'a> Session<'a> {
             failover::enter_restart(&mut log, Lsn::MAX);
         }
         let (position, mut poller) = (log.source_position(), Poller::new(recording, log.catalog()));
-        let sizes = if manner.buffers_rows { SMALL } else { TINY };
+        let sizes = match manner.slicing {
+            Some(Slicing { slice_bytes, .. }) => Sizes { slice_bytes, ..SLICED },
+            None if manner.buffers_rows => SMALL,
+            None => TINY,
+        };
         let mut translator = Translator::within(Budget { sizes, ..Budget::default() }, log);
         let feeder = restore(recording, &durable, &translator);
         if feeder.is_none() {
@@ -167,6 +201,8 @@ impl<'a> Session<'a> {
             reader.narrow_backlog(scene.activity.snapshot.clone(), scene.end);
         }
         let [live_sent, backlog_sent] = [reader.live_from(), backlog_start.unwrap_or_default()].map(Pages::page_of);
+        let slicer =
+            manner.slicing.map(|it| Slicer::new(&Env::system(), recording.format, &translator.budget, it.workers));
         let (copier, joins_after, unsaved) = Default::default();
         Session {
             recording,
@@ -174,6 +210,7 @@ impl<'a> Session<'a> {
             durable,
             translator,
             reader,
+            slicer,
             poller,
             copier,
             live_sent,
@@ -239,7 +276,7 @@ impl<'a> Session<'a> {
     /// Translates one step of the live lane. The backlog gains on it slowly, unless it is read for joining.
     fn translate(&mut self) {
         let (recording, end) = (self.recording, self.scene().end);
-        let mut live = (self.live_sent < end).then(|| recording.next_message(&mut self.live_sent));
+        let mut live = (self.live_sent < end).then(|| self.receive());
         let is_joining = self.reader.feeder().is_some() && !self.translator.is_following_catalog();
         let mut backlog_steps = if is_joining || live.is_none() { usize::MAX } else { 3 };
         loop {
@@ -252,7 +289,9 @@ impl<'a> Session<'a> {
                     if lane == WalLane::Backlog || may_have_arrived {
                         backlog_steps = backlog_steps.saturating_sub(1);
                         self.reader.push(WalLane::Backlog, recording.next_message(&mut self.backlog_sent)).unwrap();
-                    } else if let Some(message) = live.take() {
+                    } else if let Some(message) =
+                        live.take().or_else(|| block_on(self.slicer.as_mut()?.next(&mut self.reader)))
+                    {
                         self.reader.push(WalLane::Live, message).unwrap();
                     } else {
                         return;
@@ -264,6 +303,21 @@ impl<'a> Session<'a> {
                 self.send();
             }
         }
+    }
+
+    /// The live lane's next message. If the WAL is sliced, all the others are queued behind it.
+    fn receive(&mut self) -> Bytes {
+        let (end, sent) = (self.scene().end, &mut self.live_sent);
+        let Some((slicer, Slicing { message_bytes, .. })) = self.slicer.as_mut().zip(self.manner.slicing) else {
+            return self.recording.next_message(sent);
+        };
+        let mut next = || {
+            let cut = Lsn((sent.0 + 1).next_multiple_of(message_bytes)).min(end);
+            (*sent < end).then(|| self.recording.message_up_to(cut, sent))
+        };
+        let first = next().unwrap();
+        slicer.extend(std::iter::from_fn(next).collect());
+        first
     }
 
     fn checkpoint(&mut self) {
@@ -315,9 +369,16 @@ impl<'a> Session<'a> {
 
     fn send(&mut self) {
         let (batch, recording, durable) = (self.translator.log.finish_frame(), self.recording, &mut self.durable);
-        let [before, shown] = [durable.position, batch.source_position].map(|it| recording.scene_at(it.passed));
+        let [before, shown] = [durable.position, batch.source_position].map(|it| match self.manner.slicing {
+            None => recording.scene_at(it.passed),
+            // A message may end within a scene, before its commit.
+            Some(_) => recording.scene_at(it.last_commit.end).max(recording.scene_at(it.passed + 1).saturating_sub(1)),
+        });
         durable.replica.apply(&batch.frame);
-        if durable.replica.has_changed || before != shown {
+        self.outcome.stream.extend(self.manner.slicing.map(|_| batch.frame.clone()));
+        // A stream that workers have helped with is compared with one that has been checked here.
+        let is_checked = self.manner.slicing.is_none_or(|slicing| slicing.workers == 0);
+        if is_checked && (durable.replica.has_changed || before != shown) {
             durable.replica.assert_shows(&recording.scenes[shown]);
         }
         (durable.position, durable.stream_end) = (batch.source_position, batch.frame.end);
