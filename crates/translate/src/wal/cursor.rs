@@ -14,6 +14,7 @@ use super::conversions::{Converted, Guesses};
 use super::input::Input;
 use super::new_files::{OpenCatalog, Sight};
 use super::open::{Open, OpenTransactions, Origin};
+use super::outrunning;
 use super::rows::RowReaders;
 use super::slice::Records;
 use super::subxids::Subxids;
@@ -206,10 +207,10 @@ impl Cursor {
     }
 
     /// Begins a round of bookmarks, if one is due. It must know every open transaction from its start.
-    pub fn plan_bookmarks(&mut self, translator: &Translator) {
+    pub fn plan_bookmarks(&mut self, cap: outrunning::Cap, translator: &Translator) {
         if let Some(bookmarker) = self.bookmarker.as_mut().filter(|_| !self.open.has_due() && self.committing.is_none())
         {
-            bookmarker.plan(&mut self.open, self.input.end(), translator);
+            bookmarker.plan(&mut self.open, self.input.end(), cap, translator);
         }
     }
 
@@ -418,6 +419,9 @@ impl Cursor {
                 }
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
+                if ending.database.is_none_or(|database| database == self.database) {
+                    outrunning::check_is_whole(ending.xid, &self.open, &translator.log)?;
+                }
                 let may_predate_slot = translator.may_predate_slot(ending.xid);
                 if may_predate_slot {
                     self.open.disown_strays(ending.xid, &listed, record.start, translator)?;
