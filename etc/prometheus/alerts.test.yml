@@ -142,3 +142,15 @@ tests:
         eval_time: 2m
         exp_samples:
           - { value: 1, labels: '{alertname="FreshetKeepsLostCommits", instance="r1"}' }
+
+  - name: refusals that go on are told of, and a single one is not
+    interval: 1m
+    input_series:
+      - { series: 'freshet_source_retained_bytes{instance="d1"}', values: 0x30 }
+      - { series: 'freshet_statement_refusals_total{instance="r1"}', values: 0+1x30 }
+      - { series: 'freshet_statement_refusals_total{instance="r2"}', values: 0x4 1x25 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 30m
+        exp_samples:
+          - { value: 1, labels: '{alertname="FreshetRefusesStatements", instance="r1"}' }

@@ -101,6 +101,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps fetching everything again. Check its disk, and its upstream's --retain."
 
+      # A single refusal, such as a tool's probe for a feature, does not last long enough to fire it.
+      - alert: FreshetRefusesStatements
+        expr: increase(freshet_statement_refusals_total[10m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing statements. Its log and its pg_stat_statements say which."
+
       - alert: FreshetTableSetAside
         expr: max(freshet_tables_set_aside) > 0
         for: 1m

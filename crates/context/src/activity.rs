@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use freshet_net::status::ReportReason;
 use freshet_types::Timestamp;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -30,6 +31,24 @@ pub struct Activity {
     pub advisory_locks: Mutex<BTreeMap<AdvisoryLock, u64>>,
     /// Its named portals. Each is open for as long as its entry lives.
     pub cursors: Mutex<Vec<Weak<OpenCursor>>>,
+    /// Set by a statement that runs as a report, and taken when that is recorded.
+    pub detour: Mutex<Option<Detour>>,
+    pub transactions: Mutex<Transactions>,
+}
+
+/// Why a query has left the path of short ones.
+#[derive(Clone)]
+pub struct Detour {
+    pub reason: ReportReason,
+    /// The words of the planner of short queries. They may quote the statement.
+    pub obstacle: Option<Arc<str>>,
+}
+
+/// A session's transactions so far.
+#[derive(Default)]
+pub struct Transactions {
+    pub commits: u64,
+    pub rollbacks: u64,
 }
 
 /// A row of `pg_cursors`.
@@ -103,6 +122,12 @@ impl Activity {
     pub fn end(&self) {
         self.terminate.notify_one();
         self.interrupt.raise();
+    }
+
+    /// Counts a transaction that has ended.
+    pub fn end_transaction(&self, has_committed: bool) {
+        let mut transactions = self.transactions.lock();
+        *(if has_committed { &mut transactions.commits } else { &mut transactions.rollbacks }) += 1;
     }
 
     pub fn rest(&self, state: State) {

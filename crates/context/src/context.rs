@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use freshet_types::database::{Transaction, View};
 use freshet_types::{SqlError, SqlResult, Timestamp};
 use freshet_value::locale::Locale;
+use tokio::time::Instant;
 
 use crate::interrupt::Interrupt;
 use crate::labels::LiteralLabels;
@@ -24,6 +25,8 @@ pub struct Context {
     /// What the statement has read of the system tables. Only an analytical query has one.
     pub catalog: Option<Arc<Catalog>>,
     pub statement_time: Timestamp,
+    /// The same moment, by the clock that measures how long the statement takes.
+    pub began: Instant,
     pub locale: Locale,
     pub interrupt: Interrupt,
     /// Which of the source's functions are running, and what they share.
@@ -46,6 +49,7 @@ impl Context {
             session: SessionState::default(),
             catalog: None,
             statement_time: Timestamp::default(),
+            began: Instant::now(),
             locale: Locale::default(),
             interrupt: Interrupt::default(),
             frame: Frame::default(),

@@ -2,7 +2,7 @@
 //! beside what is the statement's own:
 //!
 //! ```text
-//! runtime   the node's services    memory, helpers, engine, planner, activity
+//! runtime   the node's services    memory, helpers, engine, planner, activity, statistics
 //! session   who asks, and how      user, rights, wait
 //! catalog   what names mean        namespace, system, lookup, access, policies
 //! ```
@@ -26,6 +26,7 @@ pub mod rights;
 pub mod routines;
 mod runtime;
 mod session;
+pub mod statistics;
 pub mod system;
 pub mod table_wait;
 pub mod user;

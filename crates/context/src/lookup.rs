@@ -23,6 +23,9 @@ const NODE_VIEWS: [(&str, &str, usize); 3] = [
     ("pg_cursors", "pg_cursor", 0),
 ];
 
+/// The extension's view of a server's statements. Behind it stands the node's own, whether or not the source has that.
+const STATEMENTS: &str = "pg_stat_statements";
+
 pub enum Found {
     Stored(Arc<Table>),
     System(SystemRelation),
@@ -54,6 +57,10 @@ impl Reference<'_> {
                 return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)
                     .with_hint("If you mean another, give its schema."));
             }
+        }
+        // It comes last, so that it hides no table of that name.
+        if self.table == STATEMENTS && self.schema.as_deref().is_none_or(|schema| schema == PG_CATALOG) {
+            return Ok(Some(Allowed { found: own_statements(context), readable: Readable::All, policy: None }));
         }
         self.check_independent_of_path(context).map(|()| None)
     }
@@ -205,7 +212,22 @@ fn find_exactly(
         // It describes this node, and the source has no say in that.
         Found::System(_) => Permit::default(),
     };
-    Ok(Some(Allowed { found, readable, policy }))
+    match (&found, &readable) {
+        (Found::View(_, query), Readable::All)
+            if name.table == STATEMENTS && query.sql.contains("pg_stat_statements(true)") =>
+        {
+            Ok(Some(Allowed { found: own_statements(context), readable, policy }))
+        }
+        _ => Ok(Some(Allowed { found, readable, policy })),
+    }
+}
+
+/// The node's record of statements, under the name that PostgreSQL's has.
+fn own_statements(context: &Context) -> Found {
+    let table = context.runtime.planner.system_tables().find(&TableName::new(PG_CATALOG, "freshet_statements"));
+    let mut table = SystemRelation::computed(table.expect("every node has this table"));
+    table.name.table = STATEMENTS.into();
+    Found::System(table)
 }
 
 /// Fails if the user is held to a list of tables, which lacks this one.

@@ -12,6 +12,7 @@ use crate::engine::QueryEngine;
 use crate::helpers::Helpers;
 use crate::memory::Memory;
 use crate::planner::Planner;
+use crate::statistics::Statistics;
 
 /// Every node that this one can hear of. It may block for a moment, while it asks.
 pub type Cluster = Arc<dyn Fn() -> Vec<ReceivedReport> + Send + Sync>;
@@ -28,6 +29,7 @@ pub struct Runtime {
     pub memory: Arc<Memory>,
     pub activities: Activities,
     pub planner: Arc<dyn Planner>,
+    pub statistics: Arc<Statistics>,
 }
 
 impl Runtime {
@@ -40,7 +42,18 @@ impl Runtime {
         planner: Arc<dyn Planner>,
         memory: Arc<Memory>,
     ) -> Runtime {
-        let (cluster, activities) = (Arc::new(Vec::new), Arc::new(Vec::new));
-        Runtime { random, database, logins: None, cluster, query_engine, helpers, memory, activities, planner }
+        let (cluster, activities, statistics) = (Arc::new(Vec::new), Arc::new(Vec::new), Arc::default());
+        Runtime {
+            random,
+            database,
+            logins: None,
+            cluster,
+            query_engine,
+            helpers,
+            memory,
+            activities,
+            planner,
+            statistics,
+        }
     }
 }

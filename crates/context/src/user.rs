@@ -83,18 +83,29 @@ impl User {
         self.tables.as_ref().is_none_or(|tables| tables.iter().filter_map(|it| TableName::parse(it)).any(covers))
     }
 
+    /// Whether they may see and end every session, as a superuser who may write does.
+    pub fn oversees_all(&self) -> bool {
+        self.note_reading_role();
+        self.may_write
+            && self.role.as_ref().is_none_or(|role| role.is_superuser())
+            && self.assumed_role.as_ref().is_none_or(|role| role.is_superuser)
+    }
+
+    /// Whether they may see every role's statements, as `pg_read_all_stats` may. A user who is held to some tables may not.
+    pub fn reads_all_statistics(&self) -> bool {
+        let of_role = self.role.as_ref().zip(self.current_role()).filter(|_| self.tables.is_none());
+        self.oversees_all() || of_role.is_some_and(|(login, role)| login.lets_read_all_statistics(role))
+    }
+
     /// Whether they may see what the session is doing, or end it.
     pub fn may_oversee(&self, session: &Activity, oversight: Oversight) -> bool {
-        self.note_reading_role();
-        let is_superuser = self.role.as_ref().is_none_or(|role| role.is_superuser())
-            && self.assumed_role.as_ref().is_none_or(|role| role.is_superuser);
         let has_logins_rights = || {
             self.role
                 .as_ref()
                 .zip(self.assumed_role.as_ref())
                 .is_none_or(|(login, role)| login.is_overseen_by(role.oid, oversight))
         };
-        self.may_write && is_superuser || self.name == session.user && has_logins_rights()
+        self.oversees_all() || self.name == session.user && has_logins_rights()
     }
 }
 

@@ -1,4 +1,4 @@
-//! The log, on stderr. A healthy node writes a few lines as it starts, and then nothing.
+//! The log, on stderr. A healthy node writes a few lines as it starts, and then only statements that fail or are slow.
 
 use std::io::{self, IsTerminal};
 

@@ -3,6 +3,7 @@
 import { drawLag } from "./chart.js";
 import { arrange, nodeTable } from "./nodes.js";
 import { count, duration, h, health, leaderOf, sentence, size } from "./parts.js";
+import { recentRefusals, refusalList, statementRate, statementTable } from "./statements.js";
 import { tableList, tablesSetAside } from "./tables.js";
 import { transactionList } from "./transactions.js";
 
@@ -39,6 +40,7 @@ function figures(nodes) {
     figure("Worst lag", duration(slowest?.lag_seconds), slowest && `on ${slowest.name}`),
     figure("Replicas answering", `${answering.length} of ${replicas.length}`, `in ${count(regions, "region")}`),
     figure("Commits a second", source?.commits_per_second.toLocaleString("en") ?? "–", source && `on ${source.name}`),
+    figure("Statements a second", ...statementRate(nodes)),
     figure(
       "Open large transactions",
       source?.open_count ?? "–",
@@ -75,6 +77,8 @@ function draw(unsorted) {
   if (nodes.some((node) => node.group) && !leaderOf(nodes)) showVerdict("down", "There is no leader, so writes wait");
   else if (troubled.length === 0 && tablesSetAside(nodes) > 0)
     showVerdict("behind", `${count(tablesSetAside(nodes), "table")} set aside`);
+  else if (troubled.length === 0 && recentRefusals(nodes) > 0)
+    showVerdict("behind", `${count(recentRefusals(nodes), "statement")} refused in the last five minutes`);
   else if (troubled.length === 0)
     showVerdict("well", nodes.length > 1 ? `All ${nodes.length} nodes are well` : "All is well");
   else {
@@ -86,8 +90,9 @@ function draw(unsorted) {
   }
   fill("seen-from", `as seen from ${unsorted[0].name}`);
   fill("figures", ...figures(nodes));
-  fill("causes", ...causes(troubled, nodes), ...tableList(nodes));
+  fill("causes", ...causes(troubled, nodes), ...tableList(nodes), ...refusalList(nodes));
   fill("nodes", nodeTable(rows));
+  fill("statements", statementTable(nodes));
   fill("transactions", ...transactionList(nodes));
   drawLag(document.getElementById("chart"), nodes);
 }

@@ -9,7 +9,7 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const STYLE: &str = "text/css; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/assets/icon.svg", "image/svg+xml", include_str!("../dashboard/icon.svg")),
     ("/assets/style.css", STYLE, include_str!("../dashboard/style.css")),
@@ -17,6 +17,7 @@ const FILES: [(&str, &str, &str); 11] = [
     ("/assets/parts.js", SCRIPT, include_str!("../dashboard/parts.js")),
     ("/assets/chart.js", SCRIPT, include_str!("../dashboard/chart.js")),
     ("/assets/nodes.js", SCRIPT, include_str!("../dashboard/nodes.js")),
+    ("/assets/statements.js", SCRIPT, include_str!("../dashboard/statements.js")),
     ("/assets/tables.js", SCRIPT, include_str!("../dashboard/tables.js")),
     ("/assets/transactions.js", SCRIPT, include_str!("../dashboard/transactions.js")),
     ("/assets/uplot.css", STYLE, include_str!("../dashboard/uplot/uPlot.min.css")),

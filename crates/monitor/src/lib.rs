@@ -20,6 +20,7 @@ mod metrics;
 pub mod overview;
 mod pressure;
 pub mod quorum;
+mod statements;
 pub mod text;
 mod warnings;
 
@@ -30,8 +31,9 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use freshet_env::{Env, Priority, Task};
-use freshet_net::status::{MemoryStatus, NodeStatus, Pressure};
+use freshet_net::status::{MemoryStatus, NodeStatus, Pressure, Role};
 use freshet_net::status_report::StatusReport;
+use freshet_sql::statistics::Statistics;
 use freshet_types::{Fault, Lsn, Xid};
 use parking_lot::Mutex;
 
@@ -39,6 +41,7 @@ use self::history::{LagHistory, Rate};
 use self::known_nodes::KnownNodes;
 use self::pressure::PressureMeter;
 use self::quorum::Quorum;
+use self::statements::RecentTotals;
 use self::warnings::LagWarnings;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -68,6 +71,8 @@ pub struct Monitor {
     pressure: Mutex<Pressure>,
     history: Mutex<LagHistory>,
     commit_rate: Mutex<Rate>,
+    statistics: Arc<Statistics>,
+    recent_statements: Mutex<RecentTotals>,
     known_nodes: Mutex<KnownNodes>,
     /// When the upstream last told us of the whole cluster. Locked while we ask.
     refreshed: tokio::sync::Mutex<Option<Instant>>,
@@ -95,6 +100,8 @@ impl Monitor {
             pressure: Mutex::default(),
             history: Mutex::default(),
             commit_rate: Mutex::default(),
+            statistics: Arc::new(Statistics { started: env.clock.now(), ..Statistics::default() }),
+            recent_statements: Mutex::default(),
             refreshed: Default::default(),
         })
     }
@@ -110,6 +117,11 @@ impl Monitor {
         &self.name
     }
 
+    /// Where the node's sessions are to record what they do.
+    pub fn statistics(&self) -> Arc<Statistics> {
+        self.statistics.clone()
+    }
+
     /// In the last minute.
     pub fn worst_lag_seconds(&self) -> Option<f64> {
         self.history.lock().worst_seconds_within(Duration::from_secs(60))
@@ -121,7 +133,9 @@ impl Monitor {
     }
 
     pub fn status(&self) -> NodeStatus {
-        self.complete((self.role_status)())
+        let status = self.complete((self.role_status)());
+        let statements = (status.role != Role::Decoder).then(|| self.recent_statements.lock().status(&self.statistics));
+        NodeStatus { statements, ..status }
     }
 
     fn complete(&self, mut status: NodeStatus) -> NodeStatus {
@@ -164,6 +178,7 @@ impl Monitor {
             let (status, now) = ((self.role_status)(), Instant::now());
             self.history.lock().note(now, status.lag_seconds);
             self.commit_rate.lock().note(now, status.totals.commits);
+            self.recent_statements.lock().note(now, || self.statistics.statements.totals());
             // An idle node's threads have nothing to tell, and a primary may have thousands.
             let is_at_work = status.holdup.is_some() || !status.open_transactions.is_empty();
             let threads = if is_at_work && status.upstream.is_some() { pressure::read_threads() } else { Vec::new() };

@@ -1,6 +1,6 @@
 //! A node's status as Prometheus metrics. Nothing is counted here: each scrape reads one status.
 
-use freshet_net::status::{Duty, Limit, NodeStatus, TransactionStatus};
+use freshet_net::status::{Duty, Limit, NodeStatus, StatementsStatus, TransactionStatus};
 use freshet_net::trace::CommitTimes;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -65,6 +65,7 @@ pub fn encode(monitor: &Monitor) -> String {
     gauges(&status).for_each(|(name, help, value)| registry.register(name, help, ConstGauge::new(value)));
     counters(&status).for_each(|(name, help, value)| registry.register(name, help, ConstCounter::new(value)));
     status.commit_times.iter().for_each(|times| register_commit_times(&mut registry, times));
+    status.statements.iter().for_each(|statements| register_statements(&mut registry, statements));
 
     let mut page = String::new();
     prometheus_text::encode(&mut page, &registry).expect("writing to a string");
@@ -79,6 +80,29 @@ fn register_commit_times(registry: &mut Registry, times: &CommitTimes) {
     registry.register("traced_commits", "Commits whose way here was timed", ConstCounter::new(times.traced));
     registry.register("traced_commit_seconds", "Their time in each stage of that way", stages);
     registry.register("slow_commits", "Those that took much longer than is usual", ConstCounter::new(times.slow));
+}
+
+fn register_statements(registry: &mut Registry, StatementsStatus { sessions, totals, notable, .. }: &StatementsStatus) {
+    registry.register("sessions", "SQL sessions that are open", ConstGauge::new(*sessions));
+    for (name, help, value) in [
+        ("statements", "Statements that have run without an error", totals.calls as f64),
+        ("statement_seconds", "The time that those have taken", totals.seconds),
+        ("reports", "Those among them that ran as reports", totals.reports as f64),
+        ("statement_errors", "Statements that have failed", totals.errors as f64),
+        ("statement_refusals", "Those that failed because something is not supported", totals.refusals as f64),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let [calls, seconds, errors] = [(); 3].map(|()| Family::<Vec<(&str, String)>, Counter<f64>>::default());
+    for statement in notable {
+        let labels = vec![("queryid", statement.query_id.clone())];
+        calls.get_or_create(&labels).inc_by(statement.totals.calls as f64);
+        seconds.get_or_create(&labels).inc_by(statement.totals.seconds);
+        errors.get_or_create(&labels).inc_by(statement.totals.errors as f64);
+    }
+    registry.register("notable_statement_calls", "Calls of the statements that take most time or fail most", calls);
+    registry.register("notable_statement_seconds", "The time that those have taken", seconds);
+    registry.register("notable_statement_errors", "How often those have failed", errors);
 }
 
 type Figure = (&'static str, &'static str, u64);

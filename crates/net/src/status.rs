@@ -2,6 +2,7 @@
 //! no row data.
 
 use std::fmt;
+use std::ops::Add;
 
 use freshet_types::{Lsn, RefusedColumn, TableState, Xid};
 use serde::{Deserialize, Serialize};
@@ -98,6 +99,9 @@ pub struct NodeStatus {
     /// The directories in which a replica keeps commits that its PostgreSQL source may have lost.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub kept_copies: Vec<String>,
+    /// On a node that takes SQL clients.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statements: Option<StatementsStatus>,
     pub totals: Totals,
 }
 
@@ -425,4 +429,85 @@ pub struct Totals {
     /// Since a replica opened its store: segments made of large transactions' rows, and folds of settled ranges.
     pub sealed_segments: u64,
     pub folds: u64,
+}
+
+/// For so long a statement's failure counts as recent.
+pub const RECENT_SECONDS: u64 = 300;
+
+/// What a node's clients have asked of it. This has no text of a statement, no role and no message.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StatementsStatus {
+    pub sessions: u64,
+    pub totals: StatementTotals,
+    pub per_second: u64,
+    /// In the last [`RECENT_SECONDS`].
+    pub recent_errors: u64,
+    pub recent_refusals: u64,
+    /// The few that have failed most, and then the few that have taken the most time.
+    pub notable: Vec<StatementStatus>,
+}
+
+/// The statements of one shape, whoever has sent them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StatementStatus {
+    /// Its `queryid` in `pg_stat_statements`. JavaScript would round a number of that size.
+    pub query_id: String,
+    pub command: Option<String>,
+    pub totals: StatementTotals,
+    pub seconds_max: f64,
+    /// A [`ReportReason`], in words.
+    pub report_reason: Option<String>,
+    /// That of one of its errors.
+    pub sqlstate: Option<String>,
+}
+
+/// Counts of some statements.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StatementTotals {
+    /// Executions that have not failed. The next three are of those.
+    pub calls: u64,
+    pub seconds: f64,
+    pub rows: u64,
+    pub reports: u64,
+    pub errors: u64,
+    /// The errors that say that something is not supported.
+    pub refusals: u64,
+}
+
+impl Add for StatementTotals {
+    type Output = StatementTotals;
+
+    fn add(self, other: StatementTotals) -> StatementTotals {
+        StatementTotals {
+            calls: self.calls + other.calls,
+            seconds: self.seconds + other.seconds,
+            rows: self.rows + other.rows,
+            reports: self.reports + other.reports,
+            errors: self.errors + other.errors,
+            refusals: self.refusals + other.refusals,
+        }
+    }
+}
+
+/// Why a query runs as a report, and not by row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReportReason {
+    Search,
+    Length,
+    Form,
+    Setting,
+}
+
+impl fmt::Display for ReportReason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            ReportReason::Search => "no key or index finds its rows",
+            ReportReason::Length => "it reads too many rows",
+            ReportReason::Form => "it has a form that only reports run",
+            ReportReason::Setting => "enable_nestloop is off",
+        })
+    }
 }

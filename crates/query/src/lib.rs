@@ -52,6 +52,7 @@ use freshet_sql::statement::{Ahead, Context, OutputColumn, QueryEngine, QueryRow
 use freshet_types::database::View;
 use freshet_types::{Fault, SqlError, SqlResult, Type, Value};
 use sqlparser::ast;
+use tokio::time::Instant;
 
 use self::columns::Reader;
 use self::engine::{Batches, Engine};
@@ -117,6 +118,7 @@ impl QueryEngine for Reports {
             columns,
             reads_hidden: report.reads_hidden,
             explain: report.explain,
+            began: context.began,
             batches,
             unread: None,
             third_plan,
@@ -147,6 +149,7 @@ impl QueryEngine for Reports {
                 columns,
                 reads_hidden,
                 explain,
+                began: context.began,
                 batches,
                 unread: None,
                 third_plan: None,
@@ -181,6 +184,8 @@ struct Rows {
     columns: Vec<OutputColumn>,
     reads_hidden: bool,
     explain: Option<Explain>,
+    /// When its statement did.
+    began: Instant,
     batches: Option<Batches>,
     unread: Option<(RecordBatch, Range<usize>)>,
     /// Kept until the first batch comes.
@@ -226,7 +231,9 @@ impl QueryRows for Rows {
             if let Some((batch, rows)) = self.unread.as_mut().filter(|(_, rows)| rows.start < rows.end) {
                 let rows = rows.take(ROWS_MAX);
                 return Ok(Some(match self.explain {
-                    Some(explain) => explain.rows(rows.flat_map(|row| plan_lines(batch, row)), None),
+                    Some(explain) => {
+                        explain.rows(rows.flat_map(|row| plan_lines(batch, row)), None, self.began.elapsed())
+                    }
                     None => values(batch, rows, &self.columns)?,
                 }));
             }

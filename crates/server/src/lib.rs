@@ -38,6 +38,7 @@ use freshet_sql::memory::{Backlogs, Memory};
 use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::rights::MirroredGrants;
 use freshet_sql::statement::{Cluster, Context, Runtime, SessionState, User};
+use freshet_sql::statistics::Statistics;
 use freshet_types::database::{Database, Sessions};
 use freshet_types::{Fault, SqlError, SqlResult, SqlState};
 use futures::future::OptionFuture;
@@ -71,6 +72,8 @@ pub struct SqlOptions {
     /// The database is a kept copy of lost commits, which no source will add to.
     pub is_salvage: bool,
     pub cluster: Cluster,
+    /// Where sessions record what they do.
+    pub statistics: Arc<Statistics>,
     /// `None` on a node that keeps no indexes.
     pub indexes: Option<Arc<Indexes>>,
     pub limits: Limits,
@@ -95,7 +98,7 @@ pub fn serve(
         Arc::new(Helpers::new(options.query_threads)),
         Arc::new(Plans::new(options.indexes, options.query_memory_bytes as usize)),
     );
-    let SqlOptions { cluster, limits, logins, spill_dir, role_names, is_salvage, .. } = options;
+    let SqlOptions { cluster, statistics, limits, logins, spill_dir, role_names, is_salvage, .. } = options;
     let binding = match (is_salvage, &logins) {
         (false, _) => Binding::ToSource,
         (true, Some(_)) => Binding::AsKept,
@@ -108,6 +111,7 @@ pub fn serve(
         backlogs: Backlogs::new(env, spill_dir, "input"),
         sessions,
         cluster,
+        statistics,
         reports,
         helpers,
         plans,
@@ -133,6 +137,7 @@ struct Server {
     backlogs: Arc<Backlogs>,
     sessions: Arc<dyn Sessions>,
     cluster: Cluster,
+    statistics: Arc<Statistics>,
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
     plans: Arc<Plans>,
@@ -177,6 +182,7 @@ impl Server {
     async fn run_session(&self, client: &mut Client, mut login: Login, peer: &str) -> SqlResult<()> {
         let (settings, slot) = login.admit(client, self, peer).await?;
         let _claim = self.memory.for_connection()?;
+        let _counted = self.statistics.sessions.enter(&slot.activity);
         login.user.name = slot.activity.user.clone();
         let context = self.context(login.user, login.database.clone(), slot.activity.clone());
         // In a set of its own it is polled only when it is woken, and not with each of the session's messages.
@@ -197,6 +203,7 @@ impl Server {
         let (random, helpers, plans) = (self.env.random.clone(), self.helpers.clone(), self.plans.clone());
         let runtime = Runtime {
             cluster: self.cluster.clone(),
+            statistics: self.statistics.clone(),
             logins: self.logins.clone(),
             activities: self.registry.activities(),
             ..Runtime::new(random, database, self.reports.clone(), helpers, plans, self.memory.clone())

@@ -15,6 +15,9 @@ use crate::{Change, Format, KeyRange, Malformed, Op, SqlResult, TableId, crc32c}
 pub const HIDDEN_SEARCH_PATH: &str = "the source's default for search_path is hidden by that of the decoder's own user, so \
     what depends on it is refused until the session sets it. Or set it on the source, with ALTER DATABASE.";
 
+/// The setting by which slow statements are logged. Replicas take it from the source, although it changes no answer.
+pub const LOG_MIN_DURATION: &str = "log_min_duration_statement";
+
 const UNREADABLE: Malformed = Malformed("the source's settings do not decode");
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,8 +95,13 @@ impl DatabaseSettings {
     pub fn problem(name: &str, value: Option<&str>) -> Option<String> {
         let Some(value) = value else {
             // Only `to_char` asks about the locales, and it refuses what it does not know. The others change no answer.
-            let others =
-                ["client_min_messages", "default_text_search_config", "default_transaction_read_only", "row_security"];
+            let others = [
+                "client_min_messages",
+                "default_text_search_config",
+                "default_transaction_read_only",
+                "row_security",
+                LOG_MIN_DURATION,
+            ];
             if name.starts_with("lc_") || name.ends_with("_timeout") || others.contains(&name) {
                 return None;
             }

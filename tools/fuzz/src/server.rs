@@ -61,6 +61,7 @@ impl Server {
             is_salvage: false,
             indexes: None,
             cluster: Arc::new(Vec::new),
+            statistics: Arc::default(),
             limits,
             logins: None,
         };

@@ -74,6 +74,12 @@ impl BoundRole {
         Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied to set role \"{}\"", role.name)))
     }
 
+    /// Whether `role` has the rights of `pg_read_all_stats`. Not if that is in doubt.
+    pub(crate) fn lets_read_all_statistics(&self, role: RoleId) -> bool {
+        let rights = latest_view(&*self.database).and_then(|view| SourceRights::read(&*view));
+        matches!(rights, Ok(Some(it)) if !it.is_changing(role) && it.roles.is_among(role, &[READ_ALL_STATS]))
+    }
+
     /// Whether `role` may see and end the sessions of this login, as in `pg_signal_backend`. Not if that is in doubt.
     pub(crate) fn is_overseen_by(&self, role: RoleId, oversight: Oversight) -> bool {
         let Ok(Some(rights)) = latest_view(&*self.database).and_then(|view| SourceRights::read(&*view)) else {

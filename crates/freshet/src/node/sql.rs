@@ -37,6 +37,7 @@ impl SqlPort {
             is_salvage: false,
             indexes: None,
             cluster: node.monitor.for_sql(),
+            statistics: node.monitor.statistics(),
             limits: limits.limits(),
             logins: node.credentials.as_ref().map(Credentials::logins).transpose()?,
         };

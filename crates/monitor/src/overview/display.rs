@@ -37,6 +37,13 @@ impl Overview {
             if let Some(reads) = status.reads.as_ref().filter(|reads| told.insert(*reads)) {
                 write!(f, "\n{}: reads {reads}", node.name)?;
             }
+            if let Some(count @ 1..) = status.statements.as_ref().map(|statements| statements.recent_refusals) {
+                write!(
+                    f,
+                    "\n{}: {count} statements were not supported in the last five minutes; see pg_stat_statements",
+                    node.name
+                )?;
+            }
             for dir in &status.kept_copies {
                 write!(f, "\n{}: {}", node.name, freshet_net::status::describe_kept_copy(dir))?;
             }

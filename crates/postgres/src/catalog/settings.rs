@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use freshet_log::names::KeptNames;
 use freshet_types::roles::SourceRoles;
-use freshet_types::settings::{CollationDefinition, DatabaseSettings};
+use freshet_types::settings::{CollationDefinition, DatabaseSettings, LOG_MIN_DURATION};
 use freshet_value::locale::{Collations, Encoding};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -263,7 +263,10 @@ async fn complete(roles: &mut SourceRoles, sql: &mut Connection, source: &Source
 fn defaults_query() -> String {
     let array = |names: &[&str]| format!("'{{{}}}'::text[]", names.join(","));
     include_str!("defaults.sql")
-        .replace("$FOLLOWED", &array(&[&DatabaseSettings::FOLLOWED[..], &[Encoding::SETTING]].concat()))
+        .replace(
+            "$FOLLOWED",
+            &array(&[&DatabaseSettings::FOLLOWED[..], &[Encoding::SETTING, LOG_MIN_DURATION]].concat()),
+        )
         .replace("$RESET", &array(&DatabaseSettings::SESSION_DEFAULTS))
         .replace("$HARMLESS", &array(&HARMLESS.split(' ').collect::<Vec<_>>()))
 }

@@ -16,11 +16,14 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::statistics::StatisticsArgs;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
 use freshet_types::columnar::Wanted;
 use freshet_types::database::Zone;
 use freshet_types::{KeyRange, SqlError, SqlResult};
+use futures::{StreamExt, stream};
 
 use super::by_column::ColumnPlan;
 use super::by_index::ByIndex;
@@ -94,6 +97,7 @@ impl StoredTable {
             Boundedness::Bounded,
         );
         Ok(TableScan {
+            metrics: ExecutionPlanMetricsSet::new(),
             plan: ScanPlan {
                 source: self.clone(),
                 schema,
@@ -218,6 +222,8 @@ pub struct TableScan {
     keys: String,
     pub rows: usize,
     properties: Arc<PlanProperties>,
+    /// For EXPLAIN ANALYZE. The time includes that of the conditions which the scan applies.
+    metrics: ExecutionPlanMetricsSet,
 }
 
 /// An `ORDER BY … LIMIT` above a plan.
@@ -315,7 +321,17 @@ impl ExecutionPlan for TableScan {
     }
 
     fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        Ok(batches(&self.plan, partition, task.session_config()))
+        let (mut rows, metrics) =
+            (batches(&self.plan, partition, task.session_config()), BaselineMetrics::new(&self.metrics, partition));
+        let timed = stream::poll_fn(move |context| {
+            let _timer = metrics.elapsed_compute().timer();
+            metrics.record_poll(rows.poll_next_unpin(context))
+        });
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), timed)))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.metrics.clone_inner())
     }
 }
 

@@ -31,6 +31,7 @@ pub(super) static FUNCTIONS: &[Function] = &[
     stable("pg_backend_pid", Int4, |a| Ok(Value::Int(a.context.session.activity.pid.into()))),
     Function { arguments: &[Int4], ..volatile("pg_cancel_backend", Bool, |a| signal(a, |it| it.interrupt.raise())) },
     Function { arguments: &[Int4], ..volatile("pg_terminate_backend", Bool, |a| signal(a, Activity::end)) },
+    volatile("pg_stat_statements_reset", Text, reset_statements),
     volatile("pg_current_wal_lsn", Text, primary_position),
     volatile("pg_current_wal_flush_lsn", Text, primary_position),
     volatile("pg_current_wal_insert_lsn", Text, primary_position),
@@ -86,6 +87,16 @@ fn signal(a: Arguments<'_>, send: fn(&Activity)) -> SqlResult<Value> {
     }
     send(session);
     Ok(Value::Bool(true))
+}
+
+/// Gives the empty string that PostgreSQL prints for `void`.
+fn reset_statements(a: Arguments<'_>) -> SqlResult<Value> {
+    if !a.context.session.user.oversees_all() {
+        let message = "permission denied for function pg_stat_statements_reset";
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    }
+    a.context.runtime.statistics.statements.reset();
+    text("")
 }
 
 fn random_uuid(a: Arguments<'_>) -> SqlResult<Value> {

@@ -12,6 +12,7 @@ use freshet_sql::memory::Claim;
 use freshet_sql::plan::{Plan, PreparedTemplate, Templated};
 use freshet_sql::plan::{Plans, SessionKey};
 use freshet_sql::statement::{OutputColumn, Signature};
+use freshet_sql::statistics::{Digest, kept_text};
 use freshet_sql::syntax::{self, Command, Wording};
 use freshet_sql::system::TypeLookup;
 use freshet_types::database::Isolation;
@@ -30,6 +31,7 @@ use super::commands::{show_columns, wait_columns};
 use super::name::Name;
 use super::portal::{Delivery, Portal, State, no_portal};
 use super::prepared::{Body, Prepared};
+use super::recording::Progress;
 use super::rows::{Call, Formats, Outcome, description};
 use super::settings::isolation_of;
 use super::transaction::Block;
@@ -40,14 +42,14 @@ const PORTALS_MAX: usize = 1 << 12;
 const BIND_COMPLETE: u8 = b'2';
 
 impl Session<'_> {
-    pub(super) async fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> SqlResult<()> {
-        let name = Name::from(name);
+    pub(super) async fn parse(&mut self, Parse { name, query: sent, type_oids, .. }: &Parse) -> SqlResult<()> {
+        let name = name.as_ref().map_or_else(Name::default, |name| Name::new(name.as_bytes()));
         if !name.is_given() {
             self.statements.remove(&name);
         }
-        let _parsing = self.room_to_parse(&query).await?;
-        let declared = type_oids.into_iter().map(declared_type).collect::<SqlResult<_>>()?;
-        let query = syntax::as_source_reads(&query, self.settings.now().conventions())?.into_owned();
+        let _parsing = self.room_to_parse(sent).await?;
+        let declared = type_oids.iter().copied().map(declared_type).collect::<SqlResult<_>>()?;
+        let query = syntax::as_source_reads(sent, self.settings.now().conventions())?.into_owned();
         let lookup = TypeLookup::recognize(&query);
         let wording = match lookup {
             Some(lookup) => Wording { text: lookup.equivalent.to_owned(), declared: Default::default() },
@@ -65,6 +67,7 @@ impl Session<'_> {
         let body = self.prepare_for_any_role(command, &wording).await?;
         self.hold_replies();
         self.keep_statement(name, body, wording, lookup)?;
+        self.log_if_slow(sent, || self.context.began.elapsed());
         self.client.replies.send(ParseComplete::new());
         Ok(())
     }
@@ -90,7 +93,8 @@ impl Session<'_> {
         self.parsed_in = view;
         self.hold_replies();
         let prepared = self.prepared(Body::Planned(plan), wording, None, false)?.with_literals(literals);
-        self.statements.insert(Name::default(), Arc::new(Prepared { text: activity::shown(text).into(), ..prepared }));
+        self.statements.insert(Name::default(), Arc::new(Prepared { text: kept_text(text).into(), ..prepared }));
+        self.log_if_slow(text, || self.context.began.elapsed());
         self.client.replies.send(ParseComplete::new());
         Ok(true)
     }
@@ -127,7 +131,8 @@ impl Session<'_> {
         )?;
         Ok(Prepared {
             is_day_first: self.context.locale.conventions.is_day_first,
-            text: activity::shown(&wording.text).into(),
+            text: kept_text(&wording.text).into(),
+            digest: Digest::of(&wording.text),
             told_signature: lookup.map(|lookup| lookup.signature(body.signature())),
             literals: Vec::new(),
             zone: self.context.locale.zone.clone(),
@@ -293,7 +298,7 @@ impl Session<'_> {
         portal.listed = name.is_given().then(|| {
             self.context.session.activity.list_cursor(OpenCursor {
                 name: activity::shown(&String::from_utf8_lossy(bind.portal)).to_owned(),
-                statement: portal.statement.text.to_string(),
+                statement: activity::shown(&portal.statement.text).to_owned(),
                 is_held: false,
                 created: self.context.statement_time,
             })
@@ -301,6 +306,22 @@ impl Session<'_> {
         self.portals.insert(name, portal);
         self.client.replies.send_short(BIND_COMPLETE, &[]);
         Ok(())
+    }
+
+    /// Blames the statement that the Bind with this `body` names.
+    pub(super) fn blame_bound(&mut self, body: &[u8]) {
+        if let Some(statement) =
+            Bind::read(body).ok().and_then(|it| self.statements.get(&Name::new(it.statement)).cloned())
+        {
+            self.blame(&statement.text);
+        }
+    }
+
+    /// Blames the statement of the portal that has this name.
+    pub(super) fn blame_portal(&mut self, name: &Name) {
+        if let Some(statement) = self.portals.get(name).map(|portal| portal.statement.clone()) {
+            self.blame(&statement.text);
+        }
     }
 
     pub(super) fn portal_to_open_before(&mut self, request: &Request) -> Option<Name> {
@@ -314,10 +335,10 @@ impl Session<'_> {
         self.unopened.take().filter(|_| is_needed)
     }
 
-    pub(super) async fn open_portal(&mut self, name: Name) -> SqlResult<()> {
+    pub(super) async fn open_portal(&mut self, name: &Name) -> SqlResult<()> {
         self.start_statement();
         let takes_snapshot = !self.has_queried() && isolation_of(self.isolation())? == Isolation::RepeatableRead;
-        let Some(portal @ Portal { state: State::Bound, .. }) = self.portals.get_mut(&name) else { return Ok(()) };
+        let Some(portal @ Portal { state: State::Bound, .. }) = self.portals.get_mut(name) else { return Ok(()) };
         let Body::Planned(plan) = &portal.statement.body else { return Ok(()) };
         let Client { requests, replies } = &mut *self.client;
         if takes_snapshot && self.context.runtime.database.is_replica() {
@@ -342,6 +363,7 @@ impl Session<'_> {
         let ends_failure = portal.statement.ends_failure();
         let is_empty = matches!(portal.statement.body, Body::Empty(_));
         if let Err(error) = self.enter(is_empty || ends_failure && matches!(portal.state, State::Bound)) {
+            self.blame(&portal.statement.text);
             self.portals.insert(name, portal);
             return Err(error);
         }
@@ -351,6 +373,7 @@ impl Session<'_> {
         let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
         let outcome = self.execute_portal(&mut portal, limit).await;
         if outcome.is_err() {
+            self.blame(&portal.statement.text);
             portal.spend();
         }
         // A commit or a rollback ends its own portal as it does any other.
@@ -361,6 +384,7 @@ impl Session<'_> {
     }
 
     async fn execute_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> SqlResult<()> {
+        let is_resumed = !matches!(portal.state, State::Bound);
         if let (Some(limit), Body::Other(..), State::Bound) = (limit, &portal.statement.body, &portal.state) {
             Box::pin(self.open_command(portal, limit)).await?;
         }
@@ -381,6 +405,8 @@ impl Session<'_> {
         };
         if !matches!(portal.statement.body, Body::Empty(_)) {
             self.note_executed();
+            let rows = outcome.as_ref().map_or(limit.unwrap_or(0), Outcome::rows);
+            self.record(&portal.statement.text, portal.statement.digest, Progress { rows, is_resumed });
         }
         self.apply_set_config()?;
         self.hold_replies();

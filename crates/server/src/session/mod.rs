@@ -9,6 +9,7 @@ mod extended;
 mod name;
 mod portal;
 mod prepared;
+mod recording;
 mod rows;
 mod settings;
 mod simple;
@@ -67,6 +68,8 @@ pub struct Session<'a> {
     /// The view of the last Parse, until a statement runs or the session waits for its client. Until then it is as
     /// fresh as any that the client can expect.
     parsed_in: Option<Arc<dyn View>>,
+    /// The statement whose error is about to be reported.
+    blamed: Option<Box<str>>,
 }
 
 impl<'a> Session<'a> {
@@ -99,6 +102,7 @@ impl<'a> Session<'a> {
             unopened: None,
             skipping: false,
             parsed_in: None,
+            blamed: None,
         }
     }
 
@@ -183,7 +187,7 @@ impl<'a> Session<'a> {
             Box::pin(self.refresh_from_source()).await;
         }
         let opened = match self.portal_to_open_before(&request) {
-            Some(name) => Box::pin(self.open_portal(name)).await,
+            Some(name) => Box::pin(self.open_portal(&name)).await.inspect_err(|_| self.blame_portal(&name)),
             None => Ok(()),
         };
         let outcome = match request {
@@ -191,11 +195,16 @@ impl<'a> Session<'a> {
             Request::Bind(body) => match Bind::read(&body) {
                 Ok(bind) if self.binds_enum(&bind) => Box::pin(self.bind_to_present_labels(bind)).await,
                 bind => bind.and_then(|bind| self.bind(bind)),
-            },
+            }
+            .inspect_err(|_| self.blame_bound(&body)),
             Request::Message(Frontend::Execute(execute)) => self.execute(execute).await,
             Request::Message(Frontend::Sync(_)) => self.commit_implicit().await,
-            Request::Message(Frontend::Query(query)) => self.query(&query.query).await,
-            Request::Message(Frontend::Parse(parse)) => self.parse(parse).await,
+            Request::Message(Frontend::Query(query)) => {
+                self.query(&query.query).await.inspect_err(|_| self.blame(&query.query))
+            }
+            Request::Message(Frontend::Parse(parse)) => {
+                self.parse(&parse).await.inspect_err(|_| self.blame(&parse.query))
+            }
             Request::Message(Frontend::Describe(describe)) => self.describe(describe),
             Request::Message(Frontend::Close(close)) => self.close(close),
             // Replies leave whenever input runs dry, so Flush needs nothing. The rest are the
@@ -250,6 +259,7 @@ impl<'a> Session<'a> {
     }
 
     async fn fail(&mut self, error: SqlError) -> SqlResult<()> {
+        self.record_failure(&error);
         if error.state == SqlState::CONNECTION_FAILURE {
             return Err(error);
         }
@@ -285,7 +295,7 @@ impl<'a> Session<'a> {
     }
 
     fn start_statement(&mut self) {
-        self.context.statement_time = self.clock.now();
+        (self.context.statement_time, self.context.began) = (self.clock.now(), Instant::now());
         self.context.session.search_path = self.settings.now().search_path().clone();
         self.context.session.user.assumed_role = self.settings.now().assumed_role().cloned();
         self.context.locale.zone = self.settings.now().zone().clone();
@@ -307,7 +317,7 @@ impl<'a> Session<'a> {
         self.context.session.max_staleness = self.settings.now().max_staleness();
         self.context.session.max_source_silence = self.settings.now().max_source_silence();
         let timeout = self.settings.now().statement_timeout().into_iter().chain(self.transaction_time_left()).min();
-        self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));
+        self.context.interrupt.set_deadline(timeout.map(|timeout| self.context.began + timeout));
     }
 
     fn warn(&self, warning: &SqlError) {

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use freshet_sql::memory::Claim;
 use freshet_sql::plan::Plan;
 use freshet_sql::statement::{OutputColumn, Signature};
+use freshet_sql::statistics::Digest;
 use freshet_sql::syntax::{Command, Wording};
 use freshet_types::{Timestamp, Type, Value};
 use freshet_value::format::{Format, has_binary_form, type_modifier, type_oid};
@@ -22,8 +23,9 @@ use super::rows::Formats;
 
 pub struct Prepared {
     pub body: Body,
-    /// As much of it as other sessions are shown.
+    /// As much of it as is recorded.
     pub text: Box<str>,
+    pub digest: Digest,
     /// What the client is told, if the body stands in for its [lookup of a type](freshet_sql::system::TypeLookup),
     /// or is a template's plan.
     pub told_signature: Option<Signature>,
@@ -120,6 +122,7 @@ impl Prepared {
         let later = Prepared {
             body,
             text: self.text.clone(),
+            digest: self.digest,
             told_signature: None,
             zone: self.zone.clone(),
             is_day_first: self.is_day_first,

@@ -30,6 +30,15 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// How many rows the command has given or changed.
+    pub fn rows(&self) -> u64 {
+        match *self {
+            Outcome::Data(tag) => tag.rows(),
+            Outcome::Copied(rows) => rows,
+            Outcome::Done(_) => 0,
+        }
+    }
+
     /// The tag with which a portal that has given all its rows answers a further Execute.
     pub fn without_rows(&self) -> Tag {
         match *self {

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use freshet_sql::memory::Claim;
 use freshet_sql::plan::{self, Templated};
+use freshet_sql::statistics::Digest;
 use freshet_sql::syntax::{self, Command, PARSED_ONCE_BYTES_MAX, Statement};
 use freshet_types::SqlResult;
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::Session;
 use super::name::Name;
+use super::recording::Progress;
 use super::rows::{Call, Outcome, RowWriter};
 use super::transaction::Block;
 use crate::client::{Client, attend};
@@ -38,7 +40,7 @@ impl Session<'_> {
                 let statement = statement?;
                 let step = match Templated::recognize(statement, &self.context) {
                     Some(templated) => Step::Templated(templated),
-                    None => Step::Parsed(syntax::parse(statement)?),
+                    None => Step::Parsed(syntax::parse(statement).inspect_err(|_| self.blame(statement))?),
                 };
                 let is_tree = match &step {
                     Step::Templated(templated) => templated.holds_tree(),
@@ -47,8 +49,9 @@ impl Session<'_> {
                 trees += usize::from(is_tree);
                 steps.push((statement, (!is_tree || trees <= TREES_KEPT_MAX).then_some(step)));
             }
-            let in_turn =
-                |(statement, step): (_, Option<_>)| step.map_or_else(|| syntax::parse(statement).map(Step::Parsed), Ok);
+            let in_turn = |(statement, step): (_, Option<_>)| {
+                (statement, step.map_or_else(|| syntax::parse(statement).map(Step::Parsed), Ok))
+            };
             return self.run_all(text, steps.len(), steps.into_iter().map(in_turn), claim).await;
         }
         let mut commands = syntax::commands(text);
@@ -57,14 +60,15 @@ impl Session<'_> {
         let (first, others) = (first.transpose()?, others?);
         let count = usize::from(first.is_some()) + others;
         let commands = first.map(Ok).into_iter().chain(syntax::commands_after(text, 1));
-        self.run_all(text, count, commands.map(|command| command.map(Step::Parsed)), claim).await
+        let steps = syntax::statements(text).flatten().zip(commands.map(|command| command.map(Step::Parsed)));
+        self.run_all(text, count, steps, claim).await
     }
 
-    async fn run_all(
+    async fn run_all<'t>(
         &mut self,
         text: &str,
         count: usize,
-        steps: impl Iterator<Item = SqlResult<Step<'_>>>,
+        steps: impl Iterator<Item = (&'t str, SqlResult<Step<'t>>)>,
         mut claim: Claim,
     ) -> SqlResult<()> {
         if count == 0 {
@@ -72,18 +76,21 @@ impl Session<'_> {
             self.client.replies.send(EmptyQueryResponse::new());
         }
         let (is_long, is_primary) = (text.len() > PARSED_ONCE_BYTES_MAX, !self.context.runtime.database.is_replica());
-        for (index, step) in steps.enumerate() {
+        for (index, (statement, step)) in steps.enumerate() {
             self.start_statement();
             self.context.session.activity.begin(text, self.context.statement_time);
-            let outcome = match step? {
-                Step::Templated(templated) => self.run_templated(templated).await?,
+            let step = step?;
+            let digest = Digest::of(if let Step::Templated(it) = &step { it.template_text() } else { statement });
+            let outcome = match step {
+                Step::Templated(templated) => self.run_templated(templated).await,
                 Step::Parsed(Command::Data(statement))
                     if is_primary && (is_long || !syntax::only_reads(&statement)) =>
                 {
-                    Box::pin(self.run_owned(statement, (index + 1 == count).then_some(&mut claim))).await?
+                    Box::pin(self.run_owned(statement, (index + 1 == count).then_some(&mut claim))).await
                 }
-                Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await?,
+                Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await,
             };
+            let outcome = outcome.inspect_err(|_| self.blame(statement))?;
             self.portals.remove(&Name::default());
             self.parsed_in = None;
             self.apply_set_config()?;
@@ -92,6 +99,7 @@ impl Session<'_> {
             if index + 1 == count {
                 self.commit_implicit().await?;
             }
+            self.record(statement, digest, Progress { rows: outcome.rows(), is_resumed: false });
             self.client.replies.complete(outcome);
             self.flush_if_full().await?;
         }

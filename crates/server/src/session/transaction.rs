@@ -307,7 +307,9 @@ impl Session<'_> {
             portal.outlast_commit(&self.context);
         }
         let Some(Block { transaction: Some(transaction), start, .. }) = self.block.take() else { return Ok(()) };
-        let lsn = transaction.commit().await.inspect_err(|_| {
+        let outcome = transaction.commit().await;
+        self.context.session.activity.end_transaction(outcome.is_ok());
+        let lsn = outcome.inspect_err(|_| {
             self.portals.retain(|_, portal| portal.mark < start.number);
             self.settings = start.settings;
         })?;
@@ -322,6 +324,7 @@ impl Session<'_> {
         let start = self.block.as_ref().map_or(u64::MAX, |block| block.start.number);
         self.portals.retain(|_, portal| portal.is_older_cursor(start));
         if let Some(block) = self.block.take() {
+            self.context.session.activity.end_transaction(false);
             self.settings = block.start.settings;
         }
     }

@@ -73,6 +73,7 @@ impl Front {
             indexes: None,
             spill_dir,
             cluster: Arc::new(Vec::new),
+            statistics: Arc::default(),
             limits,
             logins: None,
         };

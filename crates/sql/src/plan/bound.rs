@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshet_net::status::ReportReason;
 use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
 use freshet_value::locale::Locale;
@@ -16,6 +17,7 @@ use super::select::Select;
 use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
 use crate::access::RoleStamp;
+use crate::activity::Detour;
 use crate::scalar::{Binder, SetSource};
 use crate::statement::{Context, OutputColumn, RowSink, Signature};
 use crate::table_wait::TableWait;
@@ -41,7 +43,8 @@ enum Action {
     Select(Box<Select>),
     Insert(Box<Insert>),
     Modify(Box<Modify>),
-    Analytical,
+    /// With the reason why it is not run by row.
+    Analytical(Detour),
     Ddl,
 }
 
@@ -56,9 +59,11 @@ impl Bound {
         declared: &[Option<Type>],
         execution: &mut Execution<'_>,
     ) -> SqlResult<Bound> {
-        if let Some(bound) = Bound::read(statement, declared, execution.context, execution.taken_view()) {
-            return Ok(bound);
-        }
+        let obstacle =
+            match execution.taken_view().map(|view| Bound::of_read(statement, declared, execution.context, view)) {
+                Some(Ok(bound)) => return Ok(bound),
+                other => other.and_then(Result::err),
+            };
         let is_read = matches!(statement, Statement::Query(query) if query.locks.is_empty());
         let (mut parameters, mut subqueries, mut by_engine) = (declared.to_vec(), Vec::new(), false);
         let (locale, labels) = (&execution.context.locale, execution.context.labels.as_deref());
@@ -68,7 +73,10 @@ impl Bound {
             let planned = plan(statement, table.as_ref(), by_engine, &mut binder);
             let (inferred, sets, undescribed) = binder.finish();
             match (planned, undescribed) {
-                (Ok((action, columns)), _) => {
+                (Ok((mut action, columns)), _) => {
+                    if let (Action::Analytical(detour), Some(obstacle)) = (&mut action, obstacle) {
+                        *detour = detour_for(&obstacle);
+                    }
                     let has_subqueries = !subqueries.is_empty();
                     return Ok(Bound {
                         table,
@@ -108,11 +116,20 @@ impl Bound {
         context: &Context,
         view: Option<&dyn View>,
     ) -> Option<Bound> {
-        let read = Read::plan(statement, declared, context, view?).ok()?;
-        Some(Bound {
+        Bound::of_read(statement, declared, context, view?).ok()
+    }
+
+    fn of_read(
+        statement: &Statement,
+        declared: &[Option<Type>],
+        context: &Context,
+        view: &dyn View,
+    ) -> SqlResult<Bound> {
+        let read = Read::plan(statement, declared, context, view)?;
+        Ok(Bound {
             table: None,
             locale: context.locale.clone(),
-            role: RoleStamp::of(context, view),
+            role: RoleStamp::of(context, Some(view)),
             parameters: read.parameters.clone(),
             columns: Some(read.columns.clone()),
             sets: Vec::new(),
@@ -144,12 +161,12 @@ impl Bound {
 
     /// Whether it rests on nothing but its statement, and what [`Bound::is_current`] checks.
     pub fn is_shareable(&self) -> bool {
-        !self.has_subqueries && !matches!(self.action, Action::Analytical | Action::Ddl)
+        !self.has_subqueries && !matches!(self.action, Action::Analytical(_) | Action::Ddl)
     }
 
     /// Whether the query engine is to run it.
     pub fn is_analytical(&self) -> bool {
-        matches!(self.action, Action::Analytical)
+        matches!(self.action, Action::Analytical(_))
     }
 
     /// Whether it can be run without its statement's syntax tree.
@@ -186,7 +203,7 @@ impl Bound {
     }
 
     pub async fn describe(&mut self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Signature> {
-        if let Action::Analytical = self.action {
+        if let Action::Analytical(_) = self.action {
             let (view, context) = (execution.view().await?, execution.context);
             let signature = context.runtime.query_engine.describe(statement, &self.parameters, view, context)?;
             self.columns.clone_from(&signature.columns);
@@ -225,7 +242,8 @@ impl Bound {
     ) -> SqlResult<Tag> {
         match &self.action {
             Action::Read(read) if let Some(tag) = read.execute(execution, sink).await? => Ok(tag),
-            Action::Read(_) | Action::Analytical => {
+            Action::Read(_) | Action::Analytical(_) => {
+                *execution.context.session.activity.detour.lock() = self.detour(execution.context);
                 let outcome = Box::pin(self.analytical(statement, execution, sink)).await;
                 execution.finish(outcome, sink).await
             }
@@ -242,9 +260,21 @@ impl Bound {
             Action::Select(select) => select.execute(scope, execution, sink).await,
             Action::Insert(insert) => insert.execute(scope, execution, sink).await,
             Action::Modify(modify) => modify.execute(scope, execution, sink).await,
-            Action::Read(_) | Action::Analytical | Action::Ddl => unreachable!("these run from their trees"),
+            Action::Read(_) | Action::Analytical(_) | Action::Ddl => unreachable!("these run from their trees"),
         };
         execution.finish(outcome, sink).await
+    }
+
+    /// Why the query is being run as a report.
+    fn detour(&self, context: &Context) -> Option<Detour> {
+        let reason = match &self.action {
+            Action::Analytical(detour) => return Some(detour.clone()),
+            _ if !context.session.allows_nested_loops => ReportReason::Setting,
+            // Whether a run is given up would tell how many hidden rows it has met.
+            _ if self.reads().iter().any(|read| read.policy.is_some()) => return None,
+            _ => ReportReason::Length,
+        };
+        Some(Detour { reason, obstacle: None })
     }
 
     async fn analytical(
@@ -275,6 +305,14 @@ impl Bound {
     }
 }
 
+/// The detour of a query that could not be planned to run by row, because of `obstacle`.
+fn detour_for(obstacle: &SqlError) -> Detour {
+    match obstacle.message.starts_with("a search here") {
+        true => Detour { reason: ReportReason::Search, obstacle: None },
+        false => Detour { reason: ReportReason::Form, obstacle: Some(obstacle.message.as_str().into()) },
+    }
+}
+
 /// An aggregate is an error in a write, but not in an analytical query.
 fn is_beyond_us(error: &SqlError) -> bool {
     error.state == SqlState::FEATURE_NOT_SUPPORTED || error.state == SqlState::GROUPING_ERROR
@@ -300,7 +338,9 @@ fn plan<'a>(
                 })?;
             Ok((Action::Select(Box::new(select)), Some(columns)))
         }
-        (Statement::Query(_) | Statement::Explain { .. }, _) => Ok((Action::Analytical, None)),
+        (Statement::Query(_) | Statement::Explain { .. }, _) => {
+            Ok((Action::Analytical(Detour { reason: ReportReason::Form, obstacle: None }), None))
+        }
         _ => Ok((Action::Ddl, None)),
     }
 }

@@ -1,5 +1,7 @@
 //! EXPLAIN's options, and its formats. Both executors describe a plan in indented lines.
 
+use std::time::Duration;
+
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use serde_json::json;
 use sqlparser::ast::{self, Statement};
@@ -13,6 +15,7 @@ pub struct Explain {
     /// Whether the query is also run.
     pub analyzes: bool,
     is_json: bool,
+    has_summary: bool,
 }
 
 impl Explain {
@@ -27,13 +30,15 @@ impl Explain {
         let Statement::Query(query) = &**statement else {
             return Err(SqlError::unsupported("EXPLAIN of anything but a query"));
         };
-        let mut explain = Explain { analyzes: *analyze, is_json: false };
+        let mut explain = Explain { analyzes: *analyze, is_json: false, has_summary: true };
         for option in options.iter().flatten() {
             let setting = option.arg.as_ref().map(|arg| arg.to_string().to_lowercase());
+            let is_on = |setting| !matches!(setting, Some("false" | "off" | "0"));
             match (&*identifier(&option.name), setting.as_deref().map(|setting| setting.trim_matches('\''))) {
-                ("analyze", setting) => explain.analyzes = !matches!(setting, Some("false" | "off" | "0")),
+                ("analyze", setting) => explain.analyzes = is_on(setting),
+                ("summary", setting) => explain.has_summary = is_on(setting),
                 ("format", Some(format @ ("text" | "json"))) => explain.is_json = format == "json",
-                ("verbose" | "costs" | "buffers" | "timing" | "summary" | "settings", _) => {}
+                ("verbose" | "costs" | "buffers" | "timing" | "settings", _) => {}
                 _ => return Err(SqlError::unsupported(format_args!("EXPLAIN ({option})"))),
             }
         }
@@ -45,20 +50,32 @@ impl Explain {
         vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: if self.is_json { Type::Json } else { Type::Text } }]
     }
 
-    /// The answer for a plan that has these `lines`, and that gave `rows_given` if it was run by row.
+    /// The answer for a plan that has these `lines`, and that gave `rows_given` if it was run by row. `time` is all
+    /// that the statement has taken: its planning, its waits, and any run that was given up.
     ///
     /// JSON has the outline of PostgreSQL's, with each line as a `Node Type`. As there, the plans of
     /// subqueries are among those of the first node.
-    pub fn rows(self, lines: impl IntoIterator<Item = String>, rows_given: Option<u64>) -> Vec<Vec<Value>> {
+    pub fn rows(
+        self,
+        lines: impl IntoIterator<Item = String>,
+        rows_given: Option<u64>,
+        time: Duration,
+    ) -> Vec<Vec<Value>> {
+        let millis = (self.analyzes && self.has_summary).then(|| time.as_micros() as f64 / 1e3);
         if !self.is_json {
-            let lines = lines.into_iter().chain(rows_given.map(|rows| format!("Rows: {rows}")));
+            let lines = lines.into_iter().chain(millis.map(|millis| format!("Execution Time: {millis:.3} ms")));
+            let lines = lines.chain(rows_given.map(|rows| format!("Rows: {rows}")));
             return lines.map(|line| vec![Value::Text(line)]).collect();
         }
         let mut plan = node(&Vec::from_iter(lines));
         if let Some(rows) = rows_given {
             plan["Actual Rows"] = rows.into();
         }
-        vec![vec![Value::Text(format!("{:#}", json!([{ "Plan": plan }])))]]
+        let mut whole = json!({ "Plan": plan });
+        if let Some(millis) = millis {
+            whole["Execution Time"] = millis.into();
+        }
+        vec![vec![Value::Text(format!("{:#}", json!([whole])))]]
     }
 }
 

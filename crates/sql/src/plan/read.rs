@@ -191,7 +191,7 @@ impl Read {
             let Some(tag) = self.run(execution, &mut Discard).await? else { return Ok(None) };
             rows_given = Some(tag.rows());
         }
-        let rows = explanation.options.rows(explanation.lines.clone(), rows_given);
+        let rows = explanation.options.rows(explanation.lines.clone(), rows_given, execution.context.began.elapsed());
         sink.describe(&self.columns);
         sink.rows(&rows, execution.txn.rests_on()).await.map(|()| Some(Tag::plain("EXPLAIN")))
     }

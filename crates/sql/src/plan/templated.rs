@@ -54,6 +54,11 @@ impl<'t> Templated<'t> {
         Some(Templated { text, template, known })
     }
 
+    /// The text with its literals lifted out.
+    pub fn template_text(&self) -> &str {
+        &self.template.wording.text
+    }
+
     /// Whether it has a syntax tree of its own, as it does until its template has a shared plan.
     pub fn holds_tree(&self) -> bool {
         matches!(self.known, Known::Tree(_))

@@ -4,13 +4,18 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use freshet_types::Value::{self, Null};
+use freshet_types::settings::LOG_MIN_DURATION;
 use freshet_types::{SqlResult, Timestamp};
 
-use super::SystemTable;
+use super::names::look_up;
+use super::{Index, SystemTable};
 use crate::activity::{Activity, Doing, OpenCursor, State};
 use crate::rights::Oversight;
 use crate::setting::duration;
 use crate::statement::Context;
+
+/// In place of another's statement.
+pub(super) const HIDDEN: &str = "<insufficient privilege>";
 
 pub const TABLES: &[SystemTable] = &[
     table!(pg_catalog.pg_stat_activity with sessions, |all| for Seen { session, database, application, doing, peer } in all => {
@@ -28,7 +33,7 @@ pub const TABLES: &[SystemTable] = &[
         wait_event_type: Text = is_idle(&doing).then_some("Client"),
         wait_event: Text = is_idle(&doing).then_some("ClientRead"),
         state: Text = doing.as_ref().map(|it| it.state.name()),
-        query: Text = doing.as_ref().map_or("<insufficient privilege>", |it| &it.query),
+        query: Text = doing.as_ref().map_or(HIDDEN, |it| &it.query),
         backend_type: Text = doing.as_ref().map(|_| "client backend"),
     }),
     table!(pg_catalog.pg_settings with Context::all_settings, |all| for (name, (setting, unit)) in
@@ -47,6 +52,11 @@ pub const TABLES: &[SystemTable] = &[
     }),
 ];
 
+/// The oid of the session's database. `None` while the catalog is being read, for which statistics do not wait.
+pub(super) fn database_oid(context: &Context) -> Option<i64> {
+    look_up(Index::of("pg_database", &["datname"], "oid"), context.database_name(), context).ok()??.parse().ok()
+}
+
 fn cursors(context: &Context) -> SqlResult<Vec<Arc<OpenCursor>>> {
     Ok(context.session.activity.cursors.lock().iter().filter_map(Weak::upgrade).collect())
 }
@@ -60,6 +70,7 @@ fn in_base_unit(name: &str, shown: String) -> (String, Option<&'static str>) {
         (Ok(time), _) if name.ends_with("_timeout") || ["max_staleness", "max_source_silence"].contains(&name) => {
             (time.as_millis().to_string(), Some("ms"))
         }
+        (time, _) if name == LOG_MIN_DURATION => (time.map_or(shown, |it| it.as_millis().to_string()), Some("ms")),
         (_, Some(size)) if name.ends_with("_mem") => (size.to_string(), Some("kB")),
         _ => (shown, None),
     }

@@ -84,14 +84,23 @@ async fn views_tell_of_the_whole_cluster_on_primary_and_replica() {
     }
 }
 
-#[tokio::test]
-async fn a_browser_draws_the_cluster_and_takes_no_name_for_markup() {
-    let (tree, profile) = (Tree::start(MARKUP).await, TempDir::with_prefix("freshet-browser-").unwrap());
+/// The node's dashboard as a browser has drawn it, once it has all these parts.
+pub async fn page_in_browser(node: &Node, parts: &[&str]) -> String {
+    let profile = TempDir::with_prefix("freshet-browser-").unwrap();
     let mut browser = tool("chromium");
     browser.args(["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking"]);
     browser.args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=500"]);
     browser.arg(format!("--user-data-dir={}", profile.path().display()));
-    browser.args(["--dump-dom", &format!("http://{}/", tree.left.http_address)]);
+    browser.args(["--dump-dom", &format!("http://{}/", node.http_address)]);
+    let is_whole = |page: &String| parts.iter().all(|part| page.contains(part));
+    let page = wait_for("the page to show every part", async || Some(output_of(&mut browser)).filter(is_whole)).await;
+    assert!(!page.contains("undefined") && !page.contains("NaN"), "{page}");
+    page
+}
+
+#[tokio::test]
+async fn a_browser_draws_the_cluster_and_takes_no_name_for_markup() {
+    let tree = Tree::start(MARKUP).await;
     let parts = [
         "as seen from left",
         "<canvas",
@@ -101,9 +110,8 @@ async fn a_browser_draws_the_cluster_and_takes_no_name_for_markup() {
         "voter, leader",
         "loses commits",
     ];
-    let is_whole = |page: &String| parts.iter().all(|part| page.contains(part));
-    let page = wait_for("the page to show every part", async || Some(output_of(&mut browser)).filter(is_whole)).await;
-    assert!(!page.contains(MARKUP) && !page.contains("undefined") && !page.contains("NaN"), "{page}");
+    let page = page_in_browser(&tree.left, &parts).await;
+    assert!(!page.contains(MARKUP), "{page}");
 }
 
 #[tokio::test]

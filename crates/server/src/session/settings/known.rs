@@ -3,12 +3,13 @@
 use freshet_sql::lacking_settings::no_such_setting;
 use freshet_sql::setting::{duration, duration_text, size_text, switch};
 use freshet_sql::system::SERVER_VERSION;
+use freshet_types::settings::LOG_MIN_DURATION;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::TimeZone;
 
 use super::values::{
-    bytea_output, date_style, encoding, float_digits, interval_style, isolation_level, message_level, on_or_off,
-    search_path,
+    bytea_output, date_style, encoding, float_digits, interval_style, isolation_level, least_duration, message_level,
+    on_or_off, search_path,
 };
 
 enum Accepts {
@@ -95,6 +96,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("lc_monetary", "C", Nothing),
     setting("lc_numeric", "C", Nothing),
     setting("lock_timeout", "0", NO_TIMEOUT),
+    setting(LOG_MIN_DURATION, "-1", Checked(least_duration)),
     setting("maintenance_work_mem", "64MB", TUNING),
     setting("max_identifier_length", "63", Nothing),
     setting("max_index_keys", "32", Nothing),

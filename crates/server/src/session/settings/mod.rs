@@ -16,7 +16,7 @@ use freshet_sql::rights::{AssumedRole, BoundRole};
 use freshet_sql::setting::{SettingValues, duration, duration_text, switch};
 use freshet_sql::statement::User;
 use freshet_sql::system::server_version;
-use freshet_types::settings::{CollationDefinition, DatabaseSettings};
+use freshet_types::settings::{CollationDefinition, DatabaseSettings, LOG_MIN_DURATION};
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::{Conventions, TimeZone};
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use pgwire::messages::startup::ParameterStatus;
 use self::known::{SETTINGS, find};
 use self::unfollowed::Unfollowed;
 pub use self::values::{SERIALIZABLE, isolation_level, isolation_of, on_or_off};
-use self::values::{conventions, message_level, search_path};
+use self::values::{conventions, least_duration, message_level, search_path};
 use crate::client::Severity;
 use crate::source_defaults::SourceDefaults;
 
@@ -58,6 +58,7 @@ struct Values {
     idle_timeout: Duration,
     idle_session_timeout: Duration,
     transaction_timeout: Duration,
+    log_min_duration: Option<Duration>,
     default_isolation: &'static str,
     default_read_only: bool,
     allows_nested_loops: bool,
@@ -160,6 +161,11 @@ impl Settings {
                 settings.with_others(|others| drop(others.custom.insert(key, value.to_owned())))
             }
             Some(name @ ("default_table_access_method" | "lc_numeric")) => settings.with_known(name, value.to_owned()),
+            // It changes no answer, so a spelling that we cannot read is no reason to refuse any.
+            Some(LOG_MIN_DURATION) => match least_duration(value) {
+                Ok(value) => settings.with_known(LOG_MIN_DURATION, value),
+                Err(_) => settings,
+            },
             Some(name @ "default_transaction_isolation") if value.eq_ignore_ascii_case(SERIALIZABLE) => {
                 settings.with_known(name, SERIALIZABLE.to_owned())
             }
@@ -208,6 +214,7 @@ impl Settings {
             idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
             idle_session_timeout: duration(texts.get("idle_session_timeout")).expect(CHECKED),
             transaction_timeout: duration(texts.get("transaction_timeout")).expect(CHECKED),
+            log_min_duration: duration(texts.get(LOG_MIN_DURATION)).ok(),
             max_staleness: duration(texts.get("max_staleness")).expect(CHECKED),
             max_source_silence: duration(texts.get("max_source_silence")).expect(CHECKED),
             default_isolation: match texts.get("default_transaction_isolation") {
@@ -252,6 +259,10 @@ impl Settings {
         let value = match (value, self.0.at_login.get(setting.name)) {
             (_, at_login) if setting.name == "role" => return self.with_role(value.or(at_login.map(String::as_str))),
             _ if setting.name == "session_authorization" => return self.with_session_user(value),
+            _ if setting.name == LOG_MIN_DURATION && self.get("is_superuser") != "on" => {
+                let message = format!("permission denied to set parameter \"{LOG_MIN_DURATION}\"");
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+            }
             // A replica takes no locks.
             (Some(value), _) if setting.name == "lock_timeout" && self.get("in_hot_standby") == "on" => {
                 duration_text(duration(value)?)
@@ -366,6 +377,11 @@ impl Settings {
     /// How long a transaction may last.
     pub fn transaction_timeout(&self) -> Option<Duration> {
         Some(self.0.transaction_timeout).filter(|timeout| !timeout.is_zero())
+    }
+
+    /// The time from which a statement is logged as slow.
+    pub fn log_min_duration(&self) -> Option<Duration> {
+        self.0.log_min_duration
     }
 
     pub fn max_staleness(&self) -> Option<Duration> {

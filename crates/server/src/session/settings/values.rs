@@ -1,7 +1,7 @@
 //! The values of settings, from their text and back.
 
 use freshet_sql::namespace::SearchPath;
-use freshet_sql::setting::invalid;
+use freshet_sql::setting::{duration, duration_text, invalid};
 use freshet_types::database::Isolation;
 use freshet_types::{SqlError, SqlResult};
 
@@ -94,6 +94,11 @@ pub fn float_digits(value: &str) -> SqlResult<String> {
         "1" | "2" | "3" => Ok(value.to_owned()),
         _ => Err(SqlError::unsupported(format_args!("setting extra_float_digits to \"{value}\""))),
     }
+}
+
+/// A duration, or -1 for none.
+pub fn least_duration(value: &str) -> SqlResult<String> {
+    if matches!(value.trim(), "-1" | "-1ms") { Ok("-1".to_owned()) } else { duration(value).map(duration_text) }
 }
 
 pub fn message_level(value: &str) -> SqlResult<Severity> {

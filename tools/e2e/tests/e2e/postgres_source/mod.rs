@@ -90,6 +90,7 @@ mod source_definitions;
 mod source_settings;
 mod standby_source;
 mod standbys;
+mod statements;
 mod steady_lag;
 mod switchover;
 mod table_copies;
