@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use freshet_types::{SqlError, SqlResult};
-use sqlparser::ast::{DataType, Expr, ObjectNamePart};
+use sqlparser::ast::{DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectNamePart};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
@@ -81,6 +81,7 @@ const FOREIGN_WORDS: [Keyword; 23] = {
 /// - [Other databases' keywords](FOREIGN_WORDS) are names like any other.
 /// - `LIMIT ALL`, which the parser drops although it keeps conditions out of a subquery, becomes `LIMIT NULL`.
 /// - `ROLLUP ((a + 1) * 2)`, in which the parser takes `(a + 1)` for a list of keys, becomes `ROLLUP (((a + 1) * 2))`.
+/// - `x <@ ANY (a)`, which the parser refuses, becomes [`x <@ "ANY of"(a)`](quantified_operand).
 /// - `x ISNULL` becomes `x IS NULL`.
 /// - `f(a := 1)` becomes `f(a => 1)`, and `f(VARIADIC a)` [names its argument](SPREAD_ARGUMENT).
 /// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
@@ -134,6 +135,7 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     end_select_before_conflict(tokens);
     respell_collate(tokens);
     respell_qualified_any(tokens);
+    respell_quantifiers(tokens);
     respell_trim(tokens);
     respell_limit_all(tokens);
     enclose_grouping_keys(tokens);
@@ -228,6 +230,33 @@ fn respell_qualified_any(tokens: &mut [TokenWithSpan]) {
                 .for_each(|part| tokens[places[part]].token = Token::Whitespace(Whitespace::Space));
         }
     }
+}
+
+const QUANTIFIERS: [&str; 2] = ["ANY of", "ALL of"];
+
+fn respell_quantifiers(tokens: &mut [TokenWithSpan]) {
+    for start in 0..tokens.len() {
+        if matches!(tokens[start].token, Token::ArrowAt | Token::AtArrow | Token::Overlap)
+            && let [word, bracket, first] = Vec::from_iter(visible(tokens, start + 1).take(3))[..]
+            && let keyword @ (Keyword::ANY | Keyword::SOME | Keyword::ALL) = keyword_of(&tokens[word])
+            && tokens[bracket].token == Token::LParen
+            && tokens[first].token != Token::LParen
+            && !matches!(keyword_of(&tokens[first]), Keyword::SELECT | Keyword::WITH | Keyword::VALUES)
+        {
+            tokens[word].token = Token::make_word(QUANTIFIERS[usize::from(keyword == Keyword::ALL)], Some('"'));
+        }
+    }
+}
+
+/// The array, and whether the word was `ALL`, if `expr` was written as `ANY (array)` after `<@`, `@>` or `&&`.
+pub fn quantified_operand(expr: &Expr) -> Option<(&Expr, bool)> {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else { return None };
+    let ([ObjectNamePart::Identifier(name)], [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))]) =
+        (&name.0[..], &list.args[..])
+    else {
+        return None;
+    };
+    QUANTIFIERS.iter().position(|word| *word == name.value).map(|place| (array, place == 1))
 }
 
 const COLLATE: &str = "COLLATE";

@@ -55,7 +55,7 @@ use sqlparser::tokenizer::Tokenizer;
 pub use template::{Template, Wording};
 use words::Words;
 
-pub use self::dialect::{SPREAD_ARGUMENT, as_collate};
+pub use self::dialect::{SPREAD_ARGUMENT, as_collate, quantified_operand};
 use crate::copy_options::Options;
 use crate::error::syntax_error;
 use crate::wait::Wait;

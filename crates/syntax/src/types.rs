@@ -5,7 +5,7 @@ use freshet_value::format::oid::{OID, kind_named};
 use freshet_value::format::{catalog_name, types};
 use freshet_value::known::find_built_in;
 use freshet_value::typing::{array_type, unbounded};
-use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, Ident, ObjectName, TimezoneInfo};
 
 use crate::names::{INFORMATION_SCHEMA, PG_CATALOG, name_in_schema, system_type_name};
 
@@ -76,6 +76,14 @@ pub fn type_of(data_type: &DataType) -> SqlResult<Type> {
         }
         other => return Err(SqlError::unsupported(format_args!("type {}", other.to_string().to_lowercase()))),
     })
+}
+
+/// For an array whose elements have a length or a precision: the type of those, and the array's type without it.
+pub fn bounded_elements(data_type: &DataType) -> Option<(Type, DataType)> {
+    let DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) = data_type else { return None };
+    let ty = type_of(element).ok().filter(|&ty| ty != unbounded(ty))?;
+    let name = ObjectName::from(vec![Ident::new(PG_CATALOG), Ident::new(catalog_name(ty))]);
+    Some((ty, DataType::Array(ArrayElemTypeDef::SquareBracket(Box::new(DataType::Custom(name, Vec::new())), None))))
 }
 
 fn by_catalog_name(name: &str) -> SqlResult<Type> {

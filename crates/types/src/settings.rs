@@ -115,7 +115,6 @@ impl DatabaseSettings {
         };
         let supported = match name {
             "DateStyle" if !value.to_ascii_uppercase().starts_with("ISO") => "ISO",
-            "extra_float_digits" if !matches!(value, "1" | "2" | "3") => "1",
             "IntervalStyle" if !value.eq_ignore_ascii_case("iso_8601") => "postgres",
             "array_nulls" | "standard_conforming_strings" => "on",
             "timezone_abbreviations" => "Default",

@@ -5,7 +5,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, TypeName, Value};
 use crate::cast::output;
 use crate::error::check_length;
 use crate::format::parse_printed;
-use crate::locale::Locale;
+use crate::locale::{Conventions, Locale};
 
 /// The oid of `record`.
 pub const RECORD: u32 = 2249;
@@ -22,7 +22,10 @@ pub fn fields_of(ty: Type) -> Option<&'static [(String, Type)]> {
 
 /// The row that has these fields.
 pub fn compose<'a>(fields: impl IntoIterator<Item = (&'a Value, Type)>, locale: &Locale) -> SqlResult<Value> {
-    let mut text = String::from("(");
+    // Fields are read back from this text, so no digit may be lost. Such a row is refused where it would be shown.
+    let conventions = Conventions { rounds_floats: None, ..locale.conventions };
+    let exact = locale.conventions.rounds_floats.map(|_| Locale { conventions, ..locale.clone() });
+    let (mut text, locale) = (String::from("("), exact.as_ref().unwrap_or(locale));
     for (index, (value, ty)) in fields.into_iter().enumerate() {
         text.extend((index > 0).then_some(','));
         if !value.is_null() {

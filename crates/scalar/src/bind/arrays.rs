@@ -61,6 +61,23 @@ impl Binder<'_> {
         self.generic(Generic::MakeArray, elements, returns, None)
     }
 
+    /// A cast such as `::varchar(40)[]`. `plain` is that type without the length, which the result has.
+    pub(super) fn array_with_bounds(
+        &mut self,
+        value: &ast::Expr,
+        element: Type,
+        plain: &ast::DataType,
+    ) -> SqlResult<Typed> {
+        let array = match value {
+            ast::Expr::Array(ast::Array { elem, named: true }) => {
+                self.array(elem, Some(freshet_value::typing::unbounded(element)))?
+            }
+            _ => self.bind(value).and_then(|value| self.explicit_cast(value, plain))?,
+        };
+        let modifier = Typed::constant(Value::Int(freshet_value::format::type_modifier(element).into()), Type::Int4);
+        self.call("fit elements", vec![array, modifier])
+    }
+
     /// `array[i]`, and `table.array[i][j]`.
     pub(super) fn subscript(&mut self, root: &ast::Expr, chain: &[AccessExpr]) -> SqlResult<Typed> {
         let refuse = || SqlError::unsupported("a field, or a subscript of anything but an array or jsonb");

@@ -20,8 +20,8 @@ use crate::names::trim_function;
 use crate::{Expr, Function, PolymorphicCall, Volatility, name_in_schema};
 
 /// The casts that may be written as calls, such as `date(placed)`.
-const CALLED_CASTS: [Type; 7] =
-    [Type::Date, Type::Text, Type::Int2, Type::Int4, Type::Int8, Type::Float4, Type::Float8];
+const CALLED_CASTS: [Type; 9] =
+    [Type::Date, Type::Text, Type::Int2, Type::Int4, Type::Int8, Type::Float4, Type::Float8, Type::Inet, Type::Cidr];
 const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
 
 impl Binder<'_> {

@@ -287,6 +287,12 @@ impl<'a> Binder<'a> {
             Interval(literal) => self.interval(literal),
             Array(ast::Array { elem, named: true }) => self.array(elem, None),
             CompoundFieldAccess { root, access_chain } => self.subscript(root, access_chain),
+            Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None }
+                if let Some((element, plain)) = freshet_syntax::types::bounded_elements(data_type) =>
+            {
+                self.check_type_name(data_type)?;
+                self.array_with_bounds(expr, element, &plain)
+            }
             Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon,
                 expr,

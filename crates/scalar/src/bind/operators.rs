@@ -1,11 +1,12 @@
 //! Operators: arithmetic, AND and OR, `||`, and the choice among the others.
 
 use freshet_syntax::error::syntax_error;
-use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
+use freshet_syntax::quantified_operand;
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
-use freshet_value::known::Known;
+use freshet_value::known::{Known, range_in_array};
 use freshet_value::typing::{Category, category, check_known, is_string, operand};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
@@ -84,6 +85,9 @@ impl Binder<'_> {
             }
             PGCustomBinaryOperator(name) if let [schema, symbol] = &name[..] => {
                 return self.qualified_operator(left, schema, symbol, right);
+            }
+            AtArrow | ArrowAt | PGOverlap if let Some((array, is_all)) = quantified_operand(right) => {
+                return self.against_each_range(left, &operator.to_string(), array, is_all);
             }
             _ => {}
         }
@@ -168,6 +172,9 @@ impl Binder<'_> {
             PGNotLikeMatch,
             PGILikeMatch,
             PGNotILikeMatch,
+            AtArrow,
+            ArrowAt,
+            PGOverlap,
         ];
         let before = self.nodes;
         let operands = [self.bind(left)?, self.bind(right)?];
@@ -178,7 +185,7 @@ impl Binder<'_> {
         self.allow_copies(self.nodes - before, 1)?;
         let home = match types {
             [Some(Type::Citext(citext)), Some(Type::Citext(_)) | None] => citext.get().schema.as_str(),
-            [Some(Type::Opaque(it)), _] => it.get().name.schema.as_str(),
+            [Some(Type::Opaque(it)), _] | [_, Some(Type::Opaque(it))] => it.get().name.schema.as_str(),
             [Some(Type::Citext(_)), _] | [_, Some(Type::Citext(_))] => "",
             _ => freshet_context::system::PG_CATALOG,
         };
@@ -186,6 +193,25 @@ impl Binder<'_> {
             Some(operator) => self.binary(left, &operator, right),
             None => Err(SqlError::unsupported(format_args!("operator {schema}.{symbol}"))),
         }
+    }
+
+    /// `value <@ ANY (ranges)` and its kin.
+    fn against_each_range(
+        &mut self,
+        value: &ast::Expr,
+        symbol: &str,
+        ranges: &ast::Expr,
+        is_all: bool,
+    ) -> SqlResult<Typed> {
+        let refusal = || SqlError::unsupported(format_args!("{symbol} with this ANY or ALL"));
+        let (value, ranges) = (self.bind(value)?, self.bind(ranges)?);
+        let range = ranges.ty.and_then(range_in_array).ok_or_else(refusal)?;
+        self.check_operator(symbol, &value, &Typed { ty: Some(range), ..ranges.clone() })?;
+        let ty = PolymorphicCall::resolve(symbol, &[value.ty, Some(range)])?.ok_or_else(refusal)?.types[0];
+        let value = Typed::new(self.coerce(value, ty, Coercion::Implicit)?, ty);
+        let how =
+            [Typed::constant(Value::Text(symbol.into()), Type::Text), Typed::constant(Value::Bool(is_all), Type::Bool)];
+        self.call("against each range", [[value, ranges], how].concat())
     }
 
     fn connective(&mut self, left: &ast::Expr, operator: &BinaryOperator, right: &ast::Expr) -> SqlResult<Typed> {

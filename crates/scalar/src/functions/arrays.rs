@@ -4,7 +4,9 @@ use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::array::{Array, DIMENSIONS_MAX, Dimension, check_elements};
 use freshet_value::cast::output;
+use freshet_value::cast::{Coercion, cast};
 use freshet_value::error::{check_length, mistyped};
+use freshet_value::format::with_modifier;
 
 use super::polymorphic::CollationUse::{Characters, Equality, Order};
 use super::polymorphic::Slot::{self, Any, ArrayOf, Element};
@@ -69,6 +71,7 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     function("array of one", &[Element], ARRAY, |a| list([Ok(a.values[0].clone())])).taking_nulls(),
     function("checked array", &[ARRAY], ARRAY, |a| a.array(0)?.to_value()),
     function("array of names", &[ARRAY, INT], ARRAY, names),
+    function("fit elements", &[ARRAY, INT], ARRAY, fit_elements),
     function("cut to names", &[ARRAY], ARRAY, cut_to_names),
     function("array or empty", &[ARRAY], ARRAY, |a| or_empty(a, 0)?.to_value()).taking_nulls(),
 ];
@@ -86,6 +89,13 @@ fn names(a: Arguments<'_>) -> SqlResult<Value> {
         Value::Text(name) if name.len() > bytes_max => Err(SqlError::unsupported("cutting the elements of an array")),
         _ => Ok(element),
     })
+}
+
+/// Gives each element the length or the precision that a type modifier stands for, as an explicit cast does.
+fn fit_elements(a: Arguments<'_>) -> SqlResult<Value> {
+    let from = element_type(a.types[0]).ok_or_else(mistyped)?;
+    let to = with_modifier(from, a.integer(1)? as i32);
+    a.array(0)?.map(|element| cast(element, from, to, Coercion::Explicit, &a.context.locale))
 }
 
 fn unless_null(a: Arguments<'_>, body: fn(Arguments<'_>) -> SqlResult<Value>) -> SqlResult<Value> {

@@ -151,6 +151,7 @@ fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
         extensions::FUNCTIONS,
         json::paths::FUNCTIONS,
         ranges::FUNCTIONS,
+        ranges::OF_ARRAYS,
         text_search::OF_TEXT,
         text_search::FUNCTIONS,
     ];

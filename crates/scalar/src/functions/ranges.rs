@@ -1,9 +1,11 @@
 //! The functions and operators of [ranges](freshet_value::known::range).
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::array::Array;
 use freshet_value::error::mistyped;
-use freshet_value::known::Known;
+use freshet_value::format::parse_printed;
 use freshet_value::known::range::{Cut, Range};
+use freshet_value::known::{Known, range_in_array};
 
 use super::polymorphic::Slot::{self, Is, Opaque};
 use super::polymorphic::{BOOL, Polymorphic, TEXT, function};
@@ -27,7 +29,7 @@ macro_rules! of_range {
             function("<@", &[RANGE, RANGE], BOOL, |a| Ok(Value::Bool(range(a, 1)?.contains(&range(a, 0)?)))),
             function("@>", &[RANGE, BOUND], BOOL, |a| Ok(Value::Bool(range(a, 0)?.has(&a.values[1])))),
             function("<@", &[BOUND, RANGE], BOOL, |a| Ok(Value::Bool(range(a, 1)?.has(&a.values[0])))),
-            function("&&", &[RANGE, RANGE], BOOL, |a| relate(a, |x, y| x[0] < y[1] && y[0] < x[1])),
+            function("&&", &[RANGE, RANGE], BOOL, |a| relate(a, overlap)),
             function("<<", &[RANGE, RANGE], BOOL, |a| relate(a, |x, y| x[1] <= y[0])),
             function(">>", &[RANGE, RANGE], BOOL, |a| relate(a, |x, y| y[1] <= x[0])),
             function("&<", &[RANGE, RANGE], BOOL, |a| relate(a, |x, y| x[1] <= y[1])),
@@ -50,6 +52,40 @@ pub(super) static FUNCTIONS: &[Polymorphic] = [
     of_range!("tstzrange", 3910, Type::TimestampTz),
 ]
 .as_flattened();
+
+/// The operators, with `ANY` or `ALL` of an array of ranges. The last two arguments are the symbol, and whether it is `ALL`.
+pub(super) static OF_ARRAYS: &[Polymorphic] =
+    &[function("against each range", &[Slot::Any, Slot::Any, TEXT, BOOL], BOOL, against_each).taking_nulls()];
+
+fn against_each(a: Arguments<'_>) -> SqlResult<Value> {
+    let (Value::Text(ranges), symbol, is_all) = (&a.values[1], a.text(2)?, a.values[3] == Value::Bool(true)) else {
+        return Ok(Value::Null);
+    };
+    let (ranges, mut is_unknown) = (parse_printed(ranges, Type::array_of(Type::Text))?, false);
+    let bounds = bound_type(range_in_array(a.types[1]).ok_or_else(mistyped)?)?;
+    let own = (Known::of(a.types[0]).is_some() && !a.values[0].is_null()).then(|| range(a, 0)).transpose()?;
+    for element in Array::decode(&ranges)?.elements {
+        let (Value::Text(element), false) = (element.to_value()?, a.values[0].is_null()) else {
+            is_unknown = true;
+            continue;
+        };
+        let other = Range::of(&element, bounds)?;
+        let holds = match (&own, symbol) {
+            (None, _) => other.has(&a.values[0]),
+            (Some(own), "<@") => other.contains(own),
+            (Some(own), "@>") => own.contains(&other),
+            (Some(own), _) => own.relates(&other, overlap),
+        };
+        if holds != is_all {
+            return Ok(Value::Bool(holds));
+        }
+    }
+    Ok(if is_unknown { Value::Null } else { Value::Bool(is_all) })
+}
+
+fn overlap(x: &[Cut; 2], y: &[Cut; 2]) -> bool {
+    x[0] < y[1] && y[0] < x[1]
+}
 
 fn bound_type(range: Type) -> SqlResult<Type> {
     if let Some(Known::Range(ty)) = Known::of(range) { Ok(ty) } else { Err(mistyped()) }

@@ -25,8 +25,16 @@ use parking_lot::Mutex;
 /// A query that has read this many settings is taken to have read all.
 const NAMES_MAX: usize = 64;
 /// Casts, operators and functions go by these as they were declared, and do not ask for them by name.
-const ALWAYS_READ: [&str; 7] =
-    ["TimeZone", "DateStyle", "IntervalStyle", "bytea_output", "lc_monetary", "lc_numeric", "quote_all_identifiers"];
+const ALWAYS_READ: [&str; 8] = [
+    "TimeZone",
+    "DateStyle",
+    "IntervalStyle",
+    "bytea_output",
+    "extra_float_digits",
+    "lc_monetary",
+    "lc_numeric",
+    "quote_all_identifiers",
+];
 
 /// The settings and the role that a query runs with, and which of them it has read.
 pub struct Watched {

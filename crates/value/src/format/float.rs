@@ -41,6 +41,20 @@ pub fn write(value: f64, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
+/// Writes a finite number as `float8out` does while `extra_float_digits` is not above zero: by `%.*g`.
+pub fn write_rounded(value: f64, ty: Type, extra_digits: i8, out: &mut Vec<u8>) {
+    let digits = (if ty == Type::Float4 { REAL } else { DOUBLE }.plain_digits + i32::from(extra_digits)).max(1);
+    let scientific = format!("{value:.places$e}", places = digits as usize - 1);
+    let (mantissa, exponent) = split(&scientific);
+    fn trimmed(number: &str) -> &str {
+        if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
+    }
+    match (-4..digits).contains(&exponent) {
+        true => out.extend(trimmed(&format!("{value:.places$}", places = (digits - 1 - exponent) as usize)).bytes()),
+        false => put(out, format_args!("{}e{exponent:+03}", trimmed(mantissa))),
+    }
+}
+
 /// Writes a number that needs no exponent. PostgreSQL uses Ryu too, and departs from it only for larger numbers.
 fn write_plain(value: impl ryu::Float, out: &mut Vec<u8>) {
     let mut buffer = ryu::Buffer::new();

@@ -18,6 +18,9 @@ const HOLD_BYTEA: [&str; 2] = ["pg_largeobject", "pg_trigger"];
 const HOLD_NO_INTERVAL: [&str; 10] =
     ["hstore", "ltree", "lquery", "ltxtquery", "cube", "vector", "halfvec", "sparsevec", "geometry", "geography"];
 
+/// The geometric types and their arrays.
+const HOLD_FLOATS: [u32; 14] = [600, 601, 602, 603, 604, 628, 718, 629, 719, 1017, 1018, 1019, 1020, 1027];
+
 static TIME: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\d{4,}-\d\d-\d\d \d\d:\d\d:[\d.]+\+00( BC)?").expect("a valid pattern"));
 
@@ -53,7 +56,29 @@ pub fn check_writable(ty: Interned<OpaqueType>, format: Format, locale: &Locale)
         return Err(SqlError::unsupported(format_args!("showing type {name} while bytea_output is escape"))
             .with_hint("It may hold a bytea, which a replica has in hex. Run SET bytea_output = hex first."));
     }
+    if locale.conventions.rounds_floats.is_some() && format == Format::Text && may_round_floats(Type::Opaque(ty)) {
+        return Err(SqlError::unsupported(format_args!("showing type {name} while extra_float_digits is under 1"))
+            .with_hint(
+                "It may hold a float, which a replica has with all its digits. Run SET extra_float_digits = 1 first.",
+            ));
+    }
     Ok(())
+}
+
+/// Whether `extra_float_digits` may bear on how values of the type are printed.
+fn may_round_floats(ty: Type) -> bool {
+    match ty {
+        Type::Float4 | Type::Float8 => true,
+        Type::Array(element) => may_round_floats(*element),
+        Type::Opaque(it) if !it.fields.is_empty() => it.fields.iter().any(|&(_, field)| may_round_floats(field)),
+        Type::Opaque(it) => {
+            // pgvector prints the shortest digits, and PostGIS bytes, whatever the setting.
+            let name = it.name.name.trim_start_matches('_');
+            let is_unaffected = name != "cube" && HOLD_NO_INTERVAL.contains(&name);
+            it.is_composite || HOLD_FLOATS.contains(&it.name.oid) || may_hold_anything(&it.name) && !is_unaffected
+        }
+        _ => false,
+    }
 }
 
 /// The information schema's own types have only names, texts, numbers and times.

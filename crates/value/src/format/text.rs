@@ -101,6 +101,9 @@ pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>, locale: &Locale) {
         Value::Interval(value) => interval::write(*value, locale.has_infinite_intervals(), out),
         Value::Bool(value) => out.push(if *value { b't' } else { b'f' }),
         Value::Int(value) => out.extend_from_slice(itoa::Buffer::new().format(*value).as_bytes()),
+        Value::Float(value) if let Some(extra) = locale.conventions.rounds_floats.filter(|_| value.is_finite()) => {
+            float::write_rounded(*value, ty, extra, out);
+        }
         Value::Float(value) => float::write(*value, ty, out),
         Value::Numeric(value) => numeric::write(*value, out),
         Value::Text(text) | Value::BigNumeric(text) => out.extend_from_slice(text.as_bytes()),

@@ -5,6 +5,7 @@ pub mod hstore;
 pub mod json_path;
 mod letters;
 pub mod ltree;
+mod mac_address;
 pub mod position;
 pub mod range;
 pub mod text_search;
@@ -30,7 +31,7 @@ const NAME_BYTES_MAX: usize = 63;
 const FIRST_USER_OID: u32 = 12_000;
 
 /// Those that a statement can name: the oid, that of its arrays, the name, and what it is.
-const BUILT_IN: [(u32, u32, &str, Known); 10] = [
+const BUILT_IN: [(u32, u32, &str, Known); 11] = [
     (3904, 3905, "int4range", Known::Range(Type::Int4)),
     (3926, 3927, "int8range", Known::Range(Type::Int8)),
     (3906, 3907, "numrange", Known::Range(Type::Numeric(None))),
@@ -40,6 +41,7 @@ const BUILT_IN: [(u32, u32, &str, Known); 10] = [
     (TSVECTOR, 3643, "tsvector", Known::TsVector),
     (TSQUERY, 3645, "tsquery", Known::TsQuery),
     (JSONPATH, 4073, "jsonpath", Known::JsonPath),
+    (829, 1040, "macaddr", Known::MacAddress),
     (PG_LSN, 3221, "pg_lsn", Known::Position),
 ];
 
@@ -55,9 +57,10 @@ pub enum Known {
     Ltree,
     Lquery,
     Position,
+    MacAddress,
     /// It is compared as the text that it becomes unasked.
     Name,
-    /// Its values sort as their texts do: `bit`, `varbit`, `macaddr` and `macaddr8`.
+    /// Its values sort as their texts do: `bit`, `varbit` and `macaddr8`.
     SortedAsText,
     /// Its values sort by the digits in their texts: `oid` and `xid8`.
     Unsigned,
@@ -78,7 +81,7 @@ impl Known {
     pub fn of(ty: Type) -> Option<Known> {
         let Type::Opaque(it) = ty else { return None };
         Some(match (it.name.oid, it.name.name.as_str()) {
-            (774 | 829 | 1560 | 1562, _) => Known::SortedAsText,
+            (774 | 1560 | 1562, _) => Known::SortedAsText,
             (19, _) => Known::Name,
             (26 | 5069, _) => Known::Unsigned,
             // "char", tid, money, timetz, the multiranges but that of numerics, and some arrays.
@@ -86,6 +89,8 @@ impl Known {
             (775 | 791 | 1028 | 1040 | 1270 | 1561 | 1563 | 3643 | 3905 | 3909 | 3911 | 3913 | 3927, _) => {
                 Known::PrintedOneWay
             }
+            // int2vector and oidvector.
+            (22 | 30, _) => Known::PrintedOneWay,
             _ if it.is_composite => return None,
             // Only a superuser can make a base type.
             (FIRST_USER_OID.., "hstore") => Known::Hstore,
@@ -110,12 +115,24 @@ pub fn find_built_in(is_meant: impl Fn(u32, &str) -> bool) -> Option<Type> {
     BUILT_IN.iter().find(|entry| is_meant(entry.0, entry.2)).map(|entry| built_in(entry.0))
 }
 
+/// The type of the elements, if `ty` is an array of a built-in range.
+pub fn range_in_array(ty: Type) -> Option<Type> {
+    let Type::Opaque(it) = ty else { return None };
+    let entry = BUILT_IN.iter().find(|entry| entry.1 == it.name.oid && matches!(entry.3, Known::Range(_)))?;
+    Some(built_in(entry.0))
+}
+
 /// What can be told of two values of an opaque type.
 pub fn comparable(ty: Type) -> Comparable {
     match Known::of(ty) {
-        Some(Known::Range(_) | Known::Ltree | Known::Position | Known::SortedAsText | Known::Unsigned) => {
-            Comparable::Order
-        }
+        Some(
+            Known::Range(_)
+            | Known::Ltree
+            | Known::Position
+            | Known::MacAddress
+            | Known::SortedAsText
+            | Known::Unsigned,
+        ) => Comparable::Order,
         Some(Known::TsVector | Known::Hstore | Known::PrintedOneWay) => Comparable::Equality,
         Some(Known::TsQuery | Known::JsonPath | Known::Lquery | Known::Name) | None => Comparable::No,
     }
@@ -151,6 +168,7 @@ pub(crate) fn parse(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
         Some(Known::Ltree) => ltree::check_path(text, locale).map(|()| Value::Text(text.to_owned()))?,
         Some(Known::Lquery) => ltree::check_pattern(text, locale).map(|()| Value::Text(text.to_owned()))?,
         Some(Known::Position) => position::to_value(position::parse(text)?, locale.conventions.major_version),
+        Some(Known::MacAddress) => mac_address::parse(text)?,
         Some(Known::Name) => Value::Text(text[..text.floor_char_boundary(NAME_BYTES_MAX)].to_owned()),
         _ => return Err(typing::opaque(ty)),
     })

@@ -61,6 +61,8 @@ pub struct Conventions {
     pub quotes_all_names: bool,
     /// Whether `IntervalStyle` is `iso_8601`.
     pub has_iso_intervals: bool,
+    /// `extra_float_digits`, unless that is above zero and so asks for the shortest digits that read back the same.
+    pub rounds_floats: Option<i8>,
 }
 
 impl Locale {

@@ -90,10 +90,8 @@ pub fn bytea_output(value: &str) -> SqlResult<String> {
 
 /// Any positive value asks for the shortest exact digits.
 pub fn float_digits(value: &str) -> SqlResult<String> {
-    match value {
-        "1" | "2" | "3" => Ok(value.to_owned()),
-        _ => Err(SqlError::unsupported(format_args!("setting extra_float_digits to \"{value}\""))),
-    }
+    let digits = value.trim().parse::<i8>().ok().filter(|digits| (-15..=3).contains(digits));
+    digits.map(|digits| digits.to_string()).ok_or_else(|| invalid(value, "parameter \"extra_float_digits\""))
 }
 
 /// A duration, or -1 for none.
@@ -116,6 +114,7 @@ pub fn conventions<'a>(setting: impl Fn(&str) -> &'a str, encoding: Encoding) ->
         encoding,
         quotes_all_names: setting("quote_all_identifiers") == "on",
         has_iso_intervals: setting("IntervalStyle").eq_ignore_ascii_case("iso_8601"),
+        rounds_floats: setting("extra_float_digits").parse().ok().filter(|&digits| digits <= 0),
         major_version: setting("server_version_num").parse().map_or(0, |number: u32| number / 10_000),
         is_day_first: [("MDY", false), ("DMY", true)]
             .into_iter()

@@ -15,6 +15,7 @@ mod differential;
 mod drivers;
 mod dumps;
 mod edges;
+mod everyday;
 mod extensions;
 mod failover;
 mod former_roles;

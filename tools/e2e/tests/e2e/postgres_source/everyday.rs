@@ -1,0 +1,63 @@
+//! Forms and settings that unmodified software sends, and that a standby answers.
+
+use super::Trio;
+use super::locales::answer;
+use crate::harness::assert_mentions;
+
+const PORTS: &str = r#"
+    CREATE TABLE ports (id int PRIMARY KEY, mac macaddr, address inet, path varchar(40)[], vlans int4range[]);
+    CREATE INDEX ON ports (id, address);
+    INSERT INTO ports VALUES (1, '00:11:22:33:44:5a', '10.0.0.9/24', '{a:1,b}', '{"[1,100)","[200,)"}'),
+        (2, 'ff:11:22:33:44:55', '10.0.0.10/8', '{}', '{}'), (3, NULL, NULL, NULL, NULL), (4, NULL, NULL, '{NULL}', '{NULL,"[5,6)",empty}')"#;
+
+const FORMS: &str = "
+    SELECT DISTINCT relname, indisunique, indkey, pg_get_indexdef(indexrelid) FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = 'ports'::regclass ORDER BY relname
+    SELECT indkey, count(*) FROM pg_index WHERE indrelid = 'ports'::regclass AND indisunique GROUP BY indkey
+    SELECT id FROM ports WHERE path @> ARRAY['a:1']::varchar(40)[]
+    SELECT id FROM ports WHERE path && ('{b,c}')::varchar(40)[]
+    SELECT path::varchar(2)[], path::char(4)[], ARRAY[id, 1.255]::numeric(5, 2)[], ARRAY[]::varchar(3)[] FROM ports ORDER BY id
+    SELECT ARRAY[1000]::numeric(3, 1)[]
+    SELECT id, cidr(address) FROM ports ORDER BY inet(host(address)), id
+    SELECT id FROM ports WHERE mac = '00:11:22:33:44:5A'
+    SELECT id FROM ports WHERE mac IN ('0011.2233.445a', 'FF-11-22-33-44-55'::macaddr) ORDER BY mac DESC
+    SELECT id, mac > '001122:334455', '001122334455'::macaddr FROM ports ORDER BY id
+    SELECT id, 5 <@ ANY (vlans), 150 <@ ANY (vlans), 250 <@ ALL (vlans), NULL::int <@ ANY (vlans) FROM ports ORDER BY id
+    SELECT id, '[5,7)' <@ SOME (vlans), int4range(90, 110) && ANY (vlans), int4range(0, 101) @> ALL (vlans) FROM ports ORDER BY id
+    SELECT id FROM ports WHERE NOT 5 <@ ANY (vlans) AND id > 0
+    SELECT ARRAY[1] OPERATOR(pg_catalog.<@) ARRAY[1, 2], ARRAY[1] OPERATOR(pg_catalog.&&) ARRAY[3]";
+
+#[tokio::test]
+async fn what_rails_django_and_postgraphile_send_is_answered_by_either_executor() {
+    let trio = Trio::start(PORTS).await;
+    trio.assert_returns("ports").await;
+    let sessions = trio.sessions_of("freshet").await;
+    sessions.assert_same(&format!("{FORMS}\nSET enable_nestloop = off{FORMS}")).await;
+}
+
+const MEASURES: &str = "
+    ALTER DATABASE postgres SET extra_float_digits = 0;
+    CREATE TABLE measures (id int PRIMARY KEY, wide float8, narrow real, place point, during int4range);
+    INSERT INTO measures SELECT g, sin(g) * 10 ^ (g - 25), sin(g) * 10 ^ (g - 25), point(pi(), 1), '[1,2)' FROM generate_series(1, 50) g;
+    INSERT INTO measures SELECT 100 + n, x, x FROM unnest('{0,-0,NaN,-Infinity,0.5,2.5,100000,999999.5,0.00009999996,1e15,999999999999999.9}'::float8[])
+        WITH ORDINALITY AS it (x, n);
+    CREATE FUNCTION third(OUT part float8, OUT label text) LANGUAGE plpgsql AS 'BEGIN part := 1 / 3::float8; label := part; END'";
+
+#[tokio::test]
+async fn every_value_of_extra_float_digits_is_followed_and_refuses_only_what_it_bears_on() {
+    let trio = Trio::start(MEASURES).await;
+    trio.assert_returns("measures").await;
+    let sessions = trio.sessions_of("freshet").await;
+    let queries = "
+        SHOW extra_float_digits
+        SELECT wide, narrow, wide::text, ARRAY[narrow], to_json(wide), format('%s', narrow), wide::numeric, during FROM measures ORDER BY id
+        SELECT max(wide), min(narrow) || '' FROM measures WHERE id < 100
+        SELECT part = 1 / 3::float8, part, label FROM third()";
+    sessions.assert_same(queries).await;
+    assert_mentions(
+        &answer(&sessions.replica, "SELECT place FROM measures").await.unwrap_err(),
+        &["0A000", "extra_float_digits"],
+    );
+    for digits in (-15..=4).rev() {
+        sessions.assert_same(&format!("SET extra_float_digits = {digits}{queries}")).await;
+    }
+}
