@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use freshet_net::status::ReportReason;
 use freshet_types::Timestamp;
+use freshet_types::rights::RoleId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -20,6 +21,8 @@ pub type Activities = Arc<dyn Fn() -> Vec<Arc<Activity>> + Send + Sync>;
 pub struct Activity {
     pub pid: i32,
     pub user: Arc<str>,
+    /// The source's role that the login is bound to.
+    pub role: Option<RoleId>,
     /// Its client's address and port.
     pub peer: String,
     pub started: Timestamp,

@@ -17,11 +17,18 @@ use crate::system::names::{RELATIONS, kind_of_relation};
 use crate::system::{self, Age, SystemRelation, current_mirror, views};
 
 /// The source's views that a node answers by itself. Each has the function that it calls there, and its count of arguments.
-const NODE_VIEWS: [(&str, &str, usize); 3] = [
+const NODE_VIEWS: [(&str, &str, usize); 7] = [
     ("pg_stat_activity", "pg_stat_get_activity", 1),
     ("pg_settings", "pg_show_all_settings", 0),
     ("pg_cursors", "pg_cursor", 0),
+    ("pg_locks", "pg_lock_status", 0),
+    ("pg_stat_wal_receiver", "pg_stat_get_wal_receiver", 0),
+    ("pg_stat_replication", "pg_stat_get_wal_senders", 0),
+    ("pg_replication_origin_status", "pg_show_replication_origin_status", 0),
 ];
+
+/// The source's functions that a node answers with a table of the same name. They take no arguments.
+const NODE_FUNCTIONS: [&str; 2] = ["pg_control_checkpoint", "pg_ls_waldir"];
 
 /// The extension's view of a server's statements. Behind it stands the node's own, whether or not the source has that.
 const STATEMENTS: &str = "pg_stat_statements";
@@ -198,6 +205,9 @@ fn find_exactly(
         Found::View(_, query) => request.check(|| Ok(query.source_oid), context, view)?,
         // It is a function on the source, whose rows the mirror has.
         Found::System(_) if name.table == "pg_get_keywords" => Permit::default(),
+        Found::System(_) if NODE_FUNCTIONS.contains(&&*name.table) => {
+            context.locale.revoked.check_call(&name.table, 0).map(|()| Permit::default())?
+        }
         Found::System(table) if table.oid().is_some() => request.check(|| Ok(table.oid()), context, view)?,
         // It stands in for a view of the source's, whose columns have other numbers.
         Found::System(_) if name.table.starts_with("pg_") => {
@@ -259,6 +269,10 @@ fn find_in_system(name: &TableName<'_>, context: &Context, view: &dyn View) -> S
         || context.runtime.planner.system_tables().of_node().any(|table| table.name == name.table)
     {
         return Ok(context.runtime.planner.system_tables().find(name).map(SystemRelation::computed).map(Found::System));
+    }
+    let mut of_standby = context.runtime.planner.system_tables().of_standby.iter();
+    if let Some(table) = of_standby.find(|table| table.name == name.table && table.schema == name.schema) {
+        return Ok(Some(Found::System(SystemRelation::computed(table))));
     }
     let mirror = current_mirror(view, context)?;
     if let Some(table) = SystemRelation::mirrored(name, &mirror) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_net::peer::{Broken, Reach, WhileBehind};
 use freshet_store::{Snapshot, Store};
-use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View, check_undoubted};
+use freshet_types::database::{Database, Isolation, ReadOnly, Reception, Transaction, View, check_undoubted};
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Timestamp, Tip};
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +20,9 @@ const REPLAY_WAIT_MAX: Duration = Duration::from_millis(100);
 const PROOF_PAUSE: Duration = Duration::from_millis(5);
 /// A session asks the decoder by itself only once the shared proof of freshness has failed for this long.
 const OWN_QUESTION_PAUSE: Duration = Duration::from_millis(250);
+
+/// After so long with no word of the source, monitors are told that nothing is being received.
+const STREAMING_SILENCE_MAX: Duration = Duration::from_secs(10);
 
 // The layout of PostgreSQL's WAL. The first page of a file has the longer header.
 const WAL_PAGE_BYTES: u64 = 8192;
@@ -122,6 +125,23 @@ impl Database for Reads {
     fn position(&self) -> SqlResult<Lsn> {
         let snapshot = self.shown()?;
         Ok(SourcePosition::passed_in(&snapshot)?.unwrap_or(snapshot.lsn()))
+    }
+
+    fn reception(&self) -> SqlResult<Option<Reception>> {
+        let (snapshot, stream) = (self.shown()?, self.0.parts.read().stream.clone());
+        let (position, timeline) = match SourcePosition::of(&snapshot)? {
+            Some(shown) => {
+                let received = stream.and_then(|stream| stream.received_of_source()).unwrap_or(shown);
+                (received.passed.max(shown.passed), shown.timeline)
+            }
+            None => (stream.map_or(Lsn::ZERO, |stream| stream.received()).max(snapshot.lsn()), 0),
+        };
+        let is_streaming = self.0.vouch.age(&*self.0.env.clock).is_some_and(|age| age < STREAMING_SILENCE_MAX);
+        Ok(Some(Reception {
+            position,
+            timeline,
+            sender: self.0.activity.lock().upstream.clone().filter(|_| is_streaming),
+        }))
     }
 
     fn log_position(&self) -> SqlResult<Lsn> {

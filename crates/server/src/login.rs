@@ -65,14 +65,14 @@ impl Login {
             self.user.bypasses_row_security = server.source_defaults.binds_nobody();
         }
         let requested = [server.limits.settings(), self.settings.clone()].concat();
-        let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &requested)?;
+        let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &server.limits, &requested)?;
         // From here on a role goes by its own name, which PostgreSQL has cut.
         let name = if self.user.role.is_some() { truncated(&self.user.name) } else { &self.user.name };
         let (user, peer, started) = (name.into(), peer.to_owned(), server.env.clock.now());
         let slot = server.registry.admit(
             &*server.env.random,
             &self.user,
-            Activity { user, peer, started, ..Activity::default() },
+            Activity { user, role: self.user.current_role(), peer, started, ..Activity::default() },
         )?;
         settings.reported().for_each(|status| client.replies.send(status));
         client.replies.send(BackendKeyData::new(slot.key.process, SecretKey::I32(slot.key.secret)));

@@ -18,7 +18,7 @@ use crate::names::{identifier, unparenthesized};
 
 const EXPAND_ARRAY: &str = "_pg_expandarray";
 /// The first [`DOUBLING`] may write an argument out twice.
-const FUNCTIONS: [&str; 7] = [
+const FUNCTIONS: [&str; 12] = [
     EXPAND_ARRAY,
     "_pg_truetypid",
     "_pg_truetypmod",
@@ -26,6 +26,11 @@ const FUNCTIONS: [&str; 7] = [
     "pg_partition_ancestors",
     "pg_get_keywords",
     "ts_token_type",
+    "pg_control_checkpoint",
+    "pg_ls_waldir",
+    "pg_stat_get_activity",
+    "pg_stat_get_progress_info",
+    "pg_stat_statements",
 ];
 const DOUBLING: usize = 3;
 
@@ -124,6 +129,21 @@ fn same_as_factor(factor: &TableFactor) -> Option<TableFactor> {
     let is_string = |argument: &str| argument.starts_with('\'') && argument.ends_with('\'');
     let sql = match (&*name, &arguments[..], with_ordinality) {
         ("pg_get_keywords", [], false) => format!("pg_catalog.pg_get_keywords AS {table} {}", listed("")),
+        // These tables have other columns than the functions, so none can be renamed by its place.
+        ("pg_control_checkpoint" | "pg_ls_waldir", [], false) | ("pg_stat_statements", [_], false)
+            if columns.is_empty() =>
+        {
+            format!("pg_catalog.{name} AS {table}")
+        }
+        ("pg_stat_get_activity", [pid], false) if pid == "NULL" && columns.is_empty() => {
+            format!("pg_catalog.pg_stat_activity AS {table}")
+        }
+        // No command that reports its progress in this way runs here.
+        ("pg_stat_get_progress_info", [command], false) if command.starts_with('\'') && !command.contains("COPY") => {
+            let counters = String::from_iter((1..=20).map(|number| format!(", NULL::int8 AS param{number}")));
+            let row = format!("NULL::int4 AS pid, NULL::oid AS datid, NULL::oid AS relid{counters}");
+            format!("(SELECT {row} WHERE false) AS {table} {}", listed(""))
+        }
         ("pg_partition_ancestors", [of], _) => {
             let ordinality = if *with_ordinality { "WITH ORDINALITY" } else { "" };
             format!(r#"pg_catalog.unnest("partition ancestors"({of})) {ordinality} AS {table} {}"#, listed("relid"))

@@ -48,6 +48,11 @@ pub trait Database: Send + Sync {
     /// The durable end of the log on a primary; the visible position on a replica.
     fn position(&self) -> SqlResult<Lsn>;
 
+    /// On a replica, how its stream arrives.
+    fn reception(&self) -> SqlResult<Option<Reception>> {
+        Ok(None)
+    }
+
     /// [`Database::position`], but in Freshet's own log even behind PostgreSQL.
     fn log_position(&self) -> SqlResult<Lsn> {
         self.position()
@@ -113,6 +118,16 @@ pub trait Database: Send + Sync {
     async fn ended(&self) {
         std::future::pending().await
     }
+}
+
+/// What a replica has received, in the terms of a standby's WAL receiver.
+pub struct Reception {
+    /// Comparable with [`Database::position`], and never before it.
+    pub position: Lsn,
+    /// Of the source's WAL, or zero if it is not known.
+    pub timeline: u32,
+    /// The upstream's address, for as long as word of a PostgreSQL source comes through it.
+    pub sender: Option<String>,
 }
 
 /// Fails unless [`Database::doubts`] is still what it was just before a snapshot was taken. The code is that of

@@ -10,11 +10,13 @@ use freshet_types::{Declared, SqlError, SqlResult, SqlState, TableName, Type, Va
 use freshet_value::cast::output;
 use freshet_value::format::oid::system_type;
 use freshet_value::format::parse_printed;
+use freshet_value::known::built_in;
+use freshet_value::known::position::PG_LSN;
 use freshet_value::locale::Locale;
 
-use super::SystemTable;
 use super::catalog::{Age, Catalog, Entries, Index};
 use super::verifiers::Verifiers;
+use super::{ColumnType, SystemTable};
 use crate::Context;
 use crate::rights::{Grants, latest_view};
 
@@ -169,7 +171,11 @@ fn column(name: &str, type_oid: u32) -> SystemColumn {
 
 impl SystemRelation {
     pub fn computed(table: &'static SystemTable) -> SystemRelation {
-        let columns = table.columns.iter().map(|&(name, ty)| column(name, ty as u32)).collect();
+        let described = |&(name, ty): &(&str, ColumnType)| match ty as u32 {
+            PG_LSN => SystemColumn { ty: built_in(PG_LSN), ..column(name, PG_LSN) },
+            oid => column(name, oid),
+        };
+        let columns = table.columns.iter().map(described).collect();
         SystemRelation { name: TableName::new(table.schema, table.name), columns, rows: Rows::Computed(table) }
     }
 
@@ -210,7 +216,8 @@ impl SystemRelation {
                 let all_withheld = (0..self.columns.len()).all(|at| is_withheld(&at)).then_some(0);
                 let withheld = wanted.iter().copied().find(is_withheld).or(all_withheld);
                 let (schema, list) = LARGE_OBJECTS;
-                let may_have_rows = !relation.pages.is_empty()
+                // The other columns there count what a server has done itself. A replica does not, so they are NULL.
+                let may_have_rows = !relation.pages.is_empty() && self.name.table != "pg_stat_user_tables"
                     || self.name.table == list && context.locale.overrides.have_relation(schema, list);
                 if let Some(at) = withheld.filter(|_| may_have_rows) {
                     let (table, column) = (&self.name.table, &self.columns[at].name);

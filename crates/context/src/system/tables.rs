@@ -11,6 +11,8 @@ pub struct SystemTables {
     pub of_catalog: &'static [&'static [SystemTable]],
     /// Those that describe the node, and so are its own even behind PostgreSQL.
     pub of_node: &'static [&'static [SystemTable]],
+    /// A standby's views of its own state, which only a replica behind PostgreSQL has.
+    pub of_standby: &'static [SystemTable],
     /// What the functions that print the catalog give.
     pub answers: &'static [SystemTable],
 }
@@ -60,6 +62,9 @@ pub enum ColumnType {
     TextArray = 1009,
     OidArray = 1028,
     TimestampTz = 1184,
+    Interval = 1186,
+    Numeric = 1700,
+    PgLsn = 3220,
 }
 
 /// What can stand in a system table's row.

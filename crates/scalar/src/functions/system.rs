@@ -37,6 +37,14 @@ pub(super) static FUNCTIONS: &[Function] = &[
     volatile("pg_current_wal_insert_lsn", Text, primary_position),
     volatile("freshet_position", Text, |a| text(target_of_session(a.context)?.to_string())),
     volatile("pg_last_wal_replay_lsn", Text, replica_position),
+    volatile("pg_last_wal_receive_lsn", Text, |a| {
+        a.context.runtime.database.reception()?.map_or(Ok(Value::Null), |it| text(it.position.to_string()))
+    }),
+    volatile("pg_is_wal_replay_paused", Bool, |a| in_recovery(a, Value::Bool(false))),
+    volatile("pg_get_wal_replay_pause_state", Text, |a| in_recovery(a, Value::Text("not paused".into()))),
+    stable("pg_postmaster_start_time", TimestampTz, |a| {
+        Ok(Value::Timestamp(a.context.runtime.statistics.started.0 as i64))
+    }),
     volatile("pg_last_xact_replay_timestamp", TimestampTz, |a| {
         Ok(a.context.runtime.database.last_commit_time().map_or(Value::Null, |time| Value::Timestamp(time.0 as i64)))
     }),
@@ -104,6 +112,12 @@ fn random_uuid(a: Arguments<'_>) -> SqlResult<Value> {
     let mut uuid = (u128::from(random.next_u64()) << 64 | u128::from(random.next_u64())).to_be_bytes();
     (uuid[6], uuid[8]) = (uuid[6] & 0x0f | 0x40, uuid[8] & 0x3f | 0x80);
     Ok(Value::Uuid(uuid))
+}
+
+/// Gives `answer` on a replica. Nothing can pause one's replay.
+fn in_recovery(a: Arguments<'_>, answer: Value) -> SqlResult<Value> {
+    let not_so = || SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "recovery is not in progress");
+    a.context.runtime.database.is_replica().then_some(answer).ok_or_else(not_so)
 }
 
 fn primary_position(a: Arguments<'_>) -> SqlResult<Value> {

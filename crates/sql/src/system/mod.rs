@@ -33,6 +33,7 @@ mod old_views;
 mod pg_catalog;
 mod roles;
 mod sessions;
+mod standby;
 mod statements;
 mod vacant;
 mod view_queries;
@@ -53,6 +54,7 @@ pub const OWNER: (i64, &str) = (10, "freshet");
 pub(crate) static TABLES: SystemTables = SystemTables {
     of_catalog: &[pg_catalog::TABLES, vacant::TABLES, roles::TABLES, information_schema::TABLES, view_queries::TABLES],
     of_node: &[cluster::TABLES, sessions::TABLES, access_paths::TABLES, statements::TABLES],
+    of_standby: standby::TABLES,
     answers: answers::TABLES,
 };
 

@@ -18,10 +18,12 @@ use crate::statement::Context;
 pub(super) const HIDDEN: &str = "<insufficient privilege>";
 
 pub const TABLES: &[SystemTable] = &[
-    table!(pg_catalog.pg_stat_activity with sessions, |all| for Seen { session, database, application, doing, peer } in all => {
+    table!(pg_catalog.pg_stat_activity with sessions, |all| for Seen { session, database, datid, application, doing, peer } in all => {
+        datid: Oid = datid,
         datname: Text = database,
         pid: Int4 = i64::from(session.pid),
         leader_pid: Int4 = Null,
+        usesysid: Oid = session.role.map(i64::from),
         usename: Text = &*session.user,
         application_name: Text = application,
         client_addr: Inet = peer.map(|peer| peer.ip().to_string()),
@@ -33,14 +35,20 @@ pub const TABLES: &[SystemTable] = &[
         wait_event_type: Text = is_idle(&doing).then_some("Client"),
         wait_event: Text = is_idle(&doing).then_some("ClientRead"),
         state: Text = doing.as_ref().map(|it| it.state.name()),
+        // A session has no such id, and holds back no vacuum of PostgreSQL's.
+        backend_xid: Oid = Null,
+        backend_xmin: Oid = Null,
         query: Text = doing.as_ref().map_or(HIDDEN, |it| &it.query),
         backend_type: Text = doing.as_ref().map(|_| "client backend"),
     }),
     table!(pg_catalog.pg_settings with Context::all_settings, |all| for (name, (setting, unit)) in
         all.into_iter().map(|(name, shown)| (name.clone(), in_base_unit(&name, shown))) => {
-        name: Text = name,
-        setting: Text = setting,
+        name: Text = &*name,
+        setting: Text = &*setting,
         unit: Text = unit,
+        short_desc: Text = Null,
+        vartype: Text = type_of_setting(&name, &setting),
+        pending_restart: Bool = false,
     }),
     table!(pg_catalog.pg_cursors with cursors, |all| for cursor in all => {
         name: Text = &*cursor.name,
@@ -72,24 +80,46 @@ fn in_base_unit(name: &str, shown: String) -> (String, Option<&'static str>) {
         }
         (time, _) if name == LOG_MIN_DURATION => (time.map_or(shown, |it| it.as_millis().to_string()), Some("ms")),
         (_, Some(size)) if name.ends_with("_mem") => (size.to_string(), Some("kB")),
+        (_, Some(size)) if ["effective_cache_size", "temp_buffers"].contains(&name) => {
+            ((size / 8).to_string(), Some("8kB"))
+        }
         _ => (shown, None),
+    }
+}
+
+fn type_of_setting(name: &str, value: &str) -> &'static str {
+    const ENUMS: &str = "bytea_output client_min_messages default_transaction_isolation IntervalStyle plan_cache_mode \
+        synchronous_commit transaction_isolation xmloption";
+    const REALS: &str = "cursor_tuple_fraction hash_mem_multiplier random_page_cost seq_page_cost";
+    // These may look like anything.
+    const STRINGS: &str = "application_name default_text_search_config role search_path session_authorization TimeZone";
+    let is_among = |names: &str| names.split(' ').any(|it| it == name);
+    match value {
+        _ if is_among(ENUMS) => "enum",
+        _ if is_among(REALS) => "real",
+        _ if is_among(STRINGS) => "string",
+        "on" | "off" => "bool",
+        _ if value.parse::<i64>().is_ok() => "integer",
+        _ => "string",
     }
 }
 
 struct Seen<'a> {
     session: Arc<Activity>,
     database: &'a str,
+    datid: Option<i64>,
     application: String,
     doing: Option<Doing>,
     peer: Option<SocketAddr>,
 }
 
 fn sessions(context: &Context) -> SqlResult<Vec<Seen<'_>>> {
+    let (datid, reads_all) = (database_oid(context), context.session.user.reads_all_statistics());
     let seen = |session: Arc<Activity>| {
         let (doing, is_shown) =
-            (session.doing.lock().clone(), context.session.user.may_oversee(&session, Oversight::See));
+            (session.doing.lock().clone(), reads_all || context.session.user.may_oversee(&session, Oversight::See));
         let (application, peer) = (doing.application.clone(), session.peer.parse().ok().filter(|_| is_shown));
-        Seen { session, database: context.database_name(), application, doing: is_shown.then_some(doing), peer }
+        Seen { session, database: context.database_name(), datid, application, doing: is_shown.then_some(doing), peer }
     };
     Ok((context.runtime.activities)().into_iter().map(seen).collect())
 }
@@ -98,6 +128,6 @@ fn is_idle(doing: &Option<Doing>) -> bool {
     doing.as_ref().is_some_and(|doing| doing.state != State::Active)
 }
 
-fn time(time: Timestamp) -> Value {
+pub(super) fn time(time: Timestamp) -> Value {
     Value::Timestamp(time.0 as i64)
 }

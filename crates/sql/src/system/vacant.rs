@@ -3,7 +3,7 @@
 use super::ColumnType::{self, *};
 use super::{PG_CATALOG, SystemTable};
 
-const fn vacant(name: &'static str, columns: &'static [(&'static str, ColumnType)]) -> SystemTable {
+pub(super) const fn vacant(name: &'static str, columns: &'static [(&'static str, ColumnType)]) -> SystemTable {
     SystemTable { schema: PG_CATALOG, name, columns, rows: |_| Ok(Vec::new()) }
 }
 

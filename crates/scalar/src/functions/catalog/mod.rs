@@ -7,7 +7,7 @@ mod privileges;
 use freshet_context::system::names::{RELATIONS, look_up};
 use freshet_context::system::{Cell, Index};
 use freshet_types::Type::{self, Int4, Int8, Text};
-use freshet_types::{KeyRange, OidKind, SqlError, SqlResult, Value};
+use freshet_types::{KeyRange, OidKind, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::oid::OID;
 
 use super::{Arguments, Body, Function, Volatility, immutable, text};
@@ -51,6 +51,11 @@ static READERS: &[Function] = &[
         Ok(key
             .and_then(|key| key.split(' ').zip(1_i64..).find(|(it, _)| *it == column).map(|(_, place)| place))
             .value())
+    }),
+    reader("pg_database_size", &[Text], Int8, |a| database_size(a, a.text(0)?)),
+    reader("pg_database_size", &[OID], Int8, |a| {
+        let name = look_up(Index::of("pg_database", &["oid"], "datname"), &a.integer(0)?.to_string(), a.context)?;
+        name.map_or(Ok(Value::Null), |name| database_size(a, &name))
     }),
     reader("pg_table_size", &[CLASS], Int8, size),
     reader("pg_relation_size", &[CLASS], Int8, size),
@@ -101,6 +106,16 @@ fn size(a: Arguments<'_>) -> SqlResult<Value> {
     let view = a.context.catalog()?.view();
     let bytes = view.table(&name.spelled())?.map(|table| view.estimate_bytes(table.id, &KeyRange::default()));
     Ok(Value::Int(bytes.unwrap_or(0) as i64))
+}
+
+/// An estimate of what the database's tables take on this node, which has those of only one.
+fn database_size(a: Arguments<'_>, name: &str) -> SqlResult<Value> {
+    if look_up(Index::of("pg_database", &["datname"], "oid"), name, a.context)?.is_none() {
+        return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")));
+    }
+    let view = a.context.catalog()?.view();
+    let tables = if name == a.context.database_name() { view.tables()? } else { Vec::new() };
+    Ok(Value::Int(tables.iter().map(|table| view.estimate_bytes(table.id, &KeyRange::default()) as i64).sum()))
 }
 
 /// In the largest unit of which there are at least ten.

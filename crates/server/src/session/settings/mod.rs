@@ -27,6 +27,7 @@ use self::unfollowed::Unfollowed;
 pub use self::values::{SERIALIZABLE, isolation_level, isolation_of, on_or_off};
 use self::values::{conventions, least_duration, message_level, search_path};
 use crate::client::Severity;
+use crate::limits::Limits;
 use crate::source_defaults::SourceDefaults;
 
 /// Stands for a default that the source would not say.
@@ -103,12 +104,14 @@ impl Settings {
         user: &User,
         is_replica: bool,
         source: Option<Arc<SourceDefaults>>,
+        limits: &Limits,
         requested: &[(String, String)],
     ) -> SqlResult<Settings> {
         let mut changed = BTreeMap::new();
         changed.insert("session_authorization", user.name.to_string());
         let is_superuser = user.role.as_ref().map_or(user.may_write, |role| role.is_superuser());
         changed.insert("is_superuser", on_or_off(is_superuser).to_owned());
+        changed.insert("max_connections", limits.connections_max.to_string());
         changed.insert("in_hot_standby", on_or_off(is_replica).to_owned());
         if let Some(source) = &source {
             for (name, value) in source.settings.iter().filter(|(name, _)| is_followed(name)) {

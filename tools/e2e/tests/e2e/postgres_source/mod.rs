@@ -47,6 +47,7 @@ mod meaning;
 mod migrations;
 mod mirror_trouble;
 mod missing_chunks;
+mod monitors;
 mod moved_keys;
 mod new_slot;
 mod odd_catalogs;
