@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use freshet_net::status::ReportReason;
 use freshet_types::Timestamp;
+use freshet_types::database::View;
 use freshet_types::rights::RoleId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -52,6 +53,10 @@ pub struct Detour {
 pub struct Transactions {
     pub commits: u64,
     pub rollbacks: u64,
+    /// The database's [doubts](freshet_types::database::Database::doubts) at the last BEGIN, and so before its snapshots.
+    pub doubts: u64,
+    /// The snapshots that the open transaction has exported, each with its name.
+    pub exported: Vec<(String, Arc<dyn View>)>,
 }
 
 /// A row of `pg_cursors`.
@@ -127,9 +132,10 @@ impl Activity {
         self.interrupt.raise();
     }
 
-    /// Counts a transaction that has ended.
+    /// Counts a transaction that has ended, and withdraws its exported snapshots.
     pub fn end_transaction(&self, has_committed: bool) {
         let mut transactions = self.transactions.lock();
+        transactions.exported.clear();
         *(if has_committed { &mut transactions.commits } else { &mut transactions.rollbacks }) += 1;
     }
 

@@ -26,6 +26,7 @@ pub mod rights;
 pub mod routines;
 mod runtime;
 mod session;
+pub mod snapshots;
 pub mod statistics;
 pub mod system;
 pub mod table_wait;

@@ -3,7 +3,7 @@
 use std::io;
 
 use freshet_env::Connection;
-use freshet_net::credentials::{Access, Logins, Users, parse_verifier};
+use freshet_net::credentials::{Access, Logins, SqlIdentity, Users, parse_verifier};
 use freshet_sql::statement::User;
 use freshet_sql::system::read_users;
 use freshet_types::roles::SourceRole;
@@ -22,10 +22,10 @@ const GSS_REQUEST: u64 = 8 << 32 | 80_877_104;
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_WITH_BINDING: &str = "SCRAM-SHA-256-PLUS";
 
-/// Starts TLS if the client asks for it, and says whether it did. One that does not may still cancel a
+/// Starts TLS if the client asks for it, and returns the certificate that it was shown. One that does not may still cancel a
 /// statement, or be told what is wrong. Nothing is read past the request, so no plain byte can be slipped
 /// in ahead of the encrypted ones.
-pub async fn encrypt(mut socket: Connection, logins: &Logins) -> io::Result<(Connection, bool)> {
+pub async fn encrypt(mut socket: Connection, logins: &Logins) -> io::Result<(Connection, Option<SqlIdentity>)> {
     let mut opening = socket.read_u64().await?;
     if opening == GSS_REQUEST {
         socket.write_u8(b'N').await?;
@@ -33,16 +33,18 @@ pub async fn encrypt(mut socket: Connection, logins: &Logins) -> io::Result<(Con
     }
     if opening == TLS_REQUEST {
         socket.write_u8(b'S').await?;
-        return Ok((Box::new(logins.tls.accept(socket).await?), true));
+        let identity = logins.identity();
+        return Ok((Box::new(identity.tls.accept(socket).await?), Some(identity)));
     }
     let (reader, writer) = split(socket);
-    Ok((Box::new(join(io::Cursor::new(opening.to_be_bytes()).chain(reader), writer)), false))
+    Ok((Box::new(join(io::Cursor::new(opening.to_be_bytes()).chain(reader), writer)), None))
 }
 
 /// Has the client prove its password: that in `users.toml` if the user is there, and else that of its `role` on the source.
 pub async fn authenticate(
     client: &mut Client,
     logins: &Logins,
+    identity: &SqlIdentity,
     user: &str,
     role: Option<&SourceRole>,
 ) -> SqlResult<User> {
@@ -64,7 +66,7 @@ pub async fn authenticate(
     if choice.auth_method != if first.starts_with(b"p=") { SCRAM_WITH_BINDING } else { SCRAM } {
         return Err(protocol_violation("client selected an invalid SASL authentication mechanism"));
     }
-    let (challenge, scram) = logins.scram.on_client_first_message_with_secret(&first, secret).map_err(refusal)?;
+    let (challenge, scram) = identity.scram.on_client_first_message_with_secret(&first, secret).map_err(refusal)?;
 
     client.replies.send(Authentication::SASLContinue(challenge.into()));
     let proof = answer(client).await?.into_sasl_response().map_err(refusal)?;
@@ -101,6 +103,7 @@ async fn answer(client: &mut Client) -> SqlResult<PasswordMessageFamily> {
     }
 }
 
-fn wrong_password(user: &str) -> SqlError {
+/// The error of a login whose password is wrong, or has expired.
+pub fn wrong_password(user: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{user}\""))
 }

@@ -13,6 +13,7 @@ use freshet_types::roles::{Password, SourceRole, SourceRoles};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
 
 use crate::Server;
+use crate::authentication::wrong_password;
 use crate::source_defaults::{SourceDefaults, SourceDefaultsCache};
 
 /// How long a login waits for the roles, while they are missing or known to be out of date.
@@ -100,6 +101,10 @@ pub fn bind(
             let message = format!("permission denied for database \"{}\"", source.identity.database);
             Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
                 .with_detail("User does not have CONNECT privilege."))
+        }
+        // It limits the password, so as with `trust` in PostgreSQL it counts for nothing where none is asked.
+        Some(SourceRole { valid_until: Some(end), .. }) if server.logins.is_some() && server.env.clock.now() > *end => {
+            Err(wrong_password(name))
         }
         Some(role) => Ok(Some(Arc::new(BoundRole {
             oid: role.oid,

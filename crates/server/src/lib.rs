@@ -161,12 +161,12 @@ impl Server {
     /// Returns the session of a client that has shown who it is.
     async fn greet(self: Arc<Self>, socket: Connection, peer: String) -> Option<impl Future<Output = ()>> {
         let deadline = Instant::now() + self.limits.login_timeout;
-        let (socket, is_encrypted) = match &self.logins {
-            None => (socket, false),
+        let (socket, identity) = match &self.logins {
+            None => (socket, None),
             Some(logins) => timeout_at(deadline, authentication::encrypt(socket, logins)).await.ok()?.ok()?,
         };
         let mut client = Client::new(socket, self.memory.clone(), self.backlogs.clone(), self.limits.send_timeout);
-        let identified = timeout_at(deadline, login::identify(&mut client, &self, is_encrypted)).await;
+        let identified = timeout_at(deadline, login::identify(&mut client, &self, identity)).await;
         match identified.unwrap_or_else(|_| Err(login::timed_out())) {
             Ok(Some(login)) => Some(async move {
                 let outcome = self.run_session(&mut client, login, &peer).await;

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use freshet_net::credentials::SqlIdentity;
 use freshet_sql::activity::Activity;
 use freshet_sql::error::syntax_error;
 use freshet_sql::scalar::truncated;
@@ -32,11 +33,11 @@ pub struct Login {
     settings: Vec<(String, String)>,
 }
 
-/// `None` if the connection was made only to cancel another's statement.
-pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) -> SqlResult<Option<Login>> {
+/// `None` if the connection was made only to cancel another's statement. An encrypted one has an `identity`.
+pub async fn identify(client: &mut Client, server: &Server, identity: Option<SqlIdentity>) -> SqlResult<Option<Login>> {
     let Some(startup) = open(client, server).await? else { return Ok(None) };
     negotiate_version(client, &startup)?;
-    let user = authenticate(client, server, &startup, is_encrypted).await?;
+    let user = authenticate(client, server, &startup, identity).await?;
     // libpq goes on to its next host only if it is refused before it hears that it is authenticated.
     let database = server.sessions.open()?;
     let mut settings = requested_settings(&startup)?;
@@ -64,6 +65,8 @@ impl Login {
             self.user.role = binding::bind(&self.user, source, server, &self.database)?;
             self.user.bypasses_row_security = server.source_defaults.binds_nobody();
         }
+        let role = source.as_ref().and_then(|source| source.role(&self.user.name));
+        let sessions_of_role_max = role.and_then(|role| role.connection_limit);
         let requested = [server.limits.settings(), self.settings.clone()].concat();
         let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &server.limits, &requested)?;
         // From here on a role goes by its own name, which PostgreSQL has cut.
@@ -72,6 +75,7 @@ impl Login {
         let slot = server.registry.admit(
             &*server.env.random,
             &self.user,
+            sessions_of_role_max,
             Activity { user, role: self.user.current_role(), peer, started, ..Activity::default() },
         )?;
         settings.reported().for_each(|status| client.replies.send(status));
@@ -118,18 +122,25 @@ fn negotiate_version(client: &Client, startup: &Startup) -> SqlResult<()> {
     Ok(())
 }
 
-async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, is_encrypted: bool) -> SqlResult<User> {
+async fn authenticate(
+    client: &mut Client,
+    server: &Server,
+    startup: &Startup,
+    identity: Option<SqlIdentity>,
+) -> SqlResult<User> {
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
     let name = startup.parameters.get("user").ok_or_else(|| refused("no user name specified in startup packet"))?;
     let Some(logins) = &server.logins else {
         return Ok(User { name: name.as_str().into(), may_write: true, needs_no_role: true, ..User::default() });
     };
-    if !is_encrypted {
+    let Some(identity) = identity else {
         return Err(refused("this node takes only encrypted connections")
             .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
-    }
+    };
     let role = binding::role_with_password(name, server).await;
-    match authentication::authenticate(client, logins, name, role.as_ref().ok().and_then(Option::as_ref)).await {
+    match authentication::authenticate(client, logins, &identity, name, role.as_ref().ok().and_then(Option::as_ref))
+        .await
+    {
         // The password may be right, and a client that is told otherwise does not try its next host.
         Err(error) if role.is_err() && error.state == SqlState::INVALID_PASSWORD => {
             Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the database system is not yet accepting connections"))

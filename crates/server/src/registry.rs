@@ -43,11 +43,29 @@ impl Registry {
         Registry { sessions: Arc::default(), sessions_max }
     }
 
-    pub fn admit(&self, random: &dyn Random, user: &User, activity: Activity) -> SqlResult<Slot<'_>> {
+    /// `of_role_max` is the `CONNECTION LIMIT` of the user's role, if it has one.
+    pub fn admit(
+        &self,
+        random: &dyn Random,
+        user: &User,
+        of_role_max: Option<u32>,
+        activity: Activity,
+    ) -> SqlResult<Slot<'_>> {
         let mut sessions = self.sessions.lock();
         if sessions.len() >= self.sessions_max {
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
                 .with_hint(format!("This node takes {}. Close some, or raise its limit.", self.sessions_max)));
+        }
+        if let Some(limit) = of_role_max
+            && sessions.values().filter(|it| it.activity.role == activity.role).count() >= limit as usize
+        {
+            return Err(SqlError::new(
+                SqlState::TOO_MANY_CONNECTIONS,
+                format!("too many connections for role \"{}\"", activity.user),
+            )
+            .with_hint(format!(
+                "Its CONNECTION LIMIT on the source is {limit}, which each replica applies by itself."
+            )));
         }
         loop {
             let bits = random.next_u64();
@@ -96,7 +114,7 @@ mod tests {
     #[test]
     fn a_stopping_node_does_not_say_that_the_user_cancelled() {
         let registry = Registry::new(1);
-        let slot = registry.admit(&*Env::system().random, &User::default(), Activity::default()).unwrap();
+        let slot = registry.admit(&*Env::system().random, &User::default(), None, Activity::default()).unwrap();
         registry.stop_all();
         slot.activity.interrupt.clear();
         assert_eq!(slot.activity.interrupt.check().unwrap_err().state, SqlState::ADMIN_SHUTDOWN);

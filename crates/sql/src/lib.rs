@@ -32,7 +32,7 @@ pub mod statement {
 }
 
 pub use freshet_context::{
-    access, activity, hidden, interrupt, lookup, memory, namespace, rights, statistics, table_wait, wait,
+    access, activity, hidden, interrupt, lookup, memory, namespace, rights, snapshots, statistics, table_wait, wait,
 };
 pub use freshet_scalar::{self as scalar, routines};
 pub use freshet_syntax::{self as syntax, error, lacking_settings, quote, setting};

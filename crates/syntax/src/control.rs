@@ -14,6 +14,7 @@ pub enum Control {
         tag: &'static str,
     },
     SetModes(Modes),
+    SetSnapshot(String),
     /// `chain` starts another transaction with the same modes.
     Commit {
         chain: bool,
@@ -117,9 +118,11 @@ fn set(words: &mut Words) -> SqlResult<Command> {
     if words.take("session characteristics as transaction") {
         return modes(words).map(Command::SetDefaultModes);
     }
-    let refused = ["TRANSACTION SNAPSHOT", "CONSTRAINTS"];
-    if let Some(what) = refused.iter().find(|what| words.take(what)) {
-        return Err(SqlError::unsupported(format_args!("SET {what}")));
+    if words.take("transaction snapshot") {
+        return Ok(Command::Transaction(Control::SetSnapshot(words.value()?)));
+    }
+    if words.take("constraints") {
+        return Err(SqlError::unsupported("SET CONSTRAINTS"));
     }
     if words.take("session authorization") {
         return set_user(words, "session_authorization", false);

@@ -50,8 +50,14 @@ pub struct SourceRole {
     #[serde(default)]
     pub password: Option<Password>,
     /// The functions of the `ON login` event triggers that fire for it, in order, as SQL names them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub login_triggers: Vec<String>,
+    /// Its `CONNECTION LIMIT`, unless it has none or is a superuser.
+    #[serde(default)]
+    pub connection_limit: Option<u32>,
+    /// Its `VALID UNTIL`, which also holds for a password in `users.toml`.
+    #[serde(default)]
+    pub valid_until: Option<Timestamp>,
 }
 
 /// A role's password.

@@ -96,6 +96,11 @@ impl Catalog {
         &*self.view
     }
 
+    /// The same, to keep beyond the statement.
+    pub fn shared_view(&self) -> Arc<dyn View> {
+        self.view.clone()
+    }
+
     /// Whether the statement names any of the database's own tables or views, or a function that may read one.
     pub fn reads_tables(&self) -> bool {
         self.age.get() == Some(&Age::Tables)

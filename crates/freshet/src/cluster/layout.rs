@@ -7,7 +7,7 @@ use std::net::TcpListener;
 use std::path::{self, Path};
 
 use anyhow::{Context, ensure};
-use freshet_net::credentials::AUTHORITY_CERTIFICATE;
+use freshet_net::credentials::{AUTHORITY_CERTIFICATE, SERVER_CERTIFICATE};
 use freshet_net::status::Role;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
@@ -156,6 +156,10 @@ impl Layout {
 fn url(server: &str, parameters: &[&str], credentials: Option<&Path>) -> String {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
     let tls = credentials.map(|dir| {
+        // Only the client knows where it keeps the authority of the operator's own certificate.
+        if dir.join(SERVER_CERTIFICATE).exists() {
+            return "sslmode=verify-full".to_owned();
+        }
         let authority = dir.join(AUTHORITY_CERTIFICATE).display().to_string();
         format!("sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&authority, ESCAPED))
     });

@@ -5,6 +5,7 @@
 //! ca.key       needed only to certify again, so it may be kept off the nodes
 //! node.crt     names the nodes' hosts, for SQL clients
 //! node.key     whoever holds it is a node, and can read all the data and change the voters
+//! server.crt   optional, with server.key: the operator's own certificate, which SQL clients are shown instead
 //! users.toml   who may log in to SQL
 //! roles.txt    the users who may log in only as the source's role of their name
 //! ```
@@ -14,6 +15,7 @@ mod certificates;
 mod files;
 mod network;
 mod sealing;
+mod sql_certificate;
 mod stream;
 mod users;
 
@@ -26,10 +28,10 @@ pub use bound_users::BoundUsers;
 pub use certificates::certify;
 use freshet_env::Env;
 use parking_lot::Mutex;
-use pgwire::api::auth::sasl::scram::ScramServerAuth;
 pub use sealing::VerifierKey;
+use sql_certificate::SqlCertificate;
+pub use sql_certificate::SqlIdentity;
 use tokio::time::Instant;
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -38,6 +40,7 @@ use tokio_rustls::rustls::{RootCertStore, ServerConfig};
 pub use users::{Access, Users, parse_verifier};
 
 pub const AUTHORITY_CERTIFICATE: &str = "ca.crt";
+pub const SERVER_CERTIFICATE: &str = "server.crt";
 const AUTHORITY_KEY: &str = "ca.key";
 const NODE_CERTIFICATE: &str = "node.crt";
 const NODE_KEY: &str = "node.key";
@@ -71,9 +74,7 @@ pub struct Credentials {
 /// What the SQL port needs to know who its clients are.
 #[derive(Clone)]
 pub struct Logins {
-    pub tls: TlsAcceptor,
-    /// Bound to the node's certificate, for clients that ask.
-    pub scram: ScramServerAuth,
+    certificate: Arc<SqlCertificate>,
     users_failure: Arc<UsersFailure>,
     dir: PathBuf,
 }
@@ -112,20 +113,8 @@ impl Credentials {
 
     pub fn logins(&self) -> Result<Logins> {
         Users::read(&self.dir)?;
-        let config = ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth();
-        let config = config.with_single_cert(self.chain.clone(), self.key.clone_key());
-        let mut config = without_resumption(config.with_context(|| self.mismatch())?);
-        config.alpn_protocols = vec![b"postgresql".to_vec()];
-        let mut scram = ScramServerAuth::new();
-        scram.configure_certificate(files::read(&self.dir.join(NODE_CERTIFICATE))?.as_bytes())?;
-        Ok(Logins {
-            tls: Arc::new(config).into(),
-            scram,
-            dir: self.dir.clone(),
-            users_failure: self.users_failure.clone(),
-        })
+        let certificate = Arc::new(SqlCertificate::read(&self.dir)?);
+        Ok(Logins { certificate, dir: self.dir.clone(), users_failure: self.users_failure.clone() })
     }
 
     /// [`Logins::lockout`], for the node's status.
@@ -140,6 +129,11 @@ impl Credentials {
 }
 
 impl Logins {
+    /// The certificate for a connection that begins now.
+    pub fn identity(&self) -> SqlIdentity {
+        self.certificate.identity()
+    }
+
     /// As the file has them now, so that a change needs no restart.
     pub fn users(&self) -> Result<Users> {
         let (users, mut failure) = (Users::read(&self.dir), self.users_failure.0.lock());

@@ -71,6 +71,8 @@ SELECT json_build_object(
                 'is_superuser', rolsuper,
                 'can_login', rolcanlogin AND (rolconnlimit <> 0 OR rolsuper),
                 'may_connect', coalesce(has_database_privilege(oid, current_database(), 'CONNECT'), false),
+                'connection_limit', CASE WHEN NOT rolsuper THEN nullif(rolconnlimit, -1) END,
+                'valid_until', CASE WHEN rolvaliduntil < '9999-01-01' THEN greatest(extract(epoch FROM rolvaliduntil) * 1000000, 0)::int8 END,
                 'settings', coalesce(settings, '{}'),
                 'login_triggers', coalesce(functions, '[]')
             ))

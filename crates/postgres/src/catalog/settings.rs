@@ -44,7 +44,7 @@ const FINGERPRINTS: &str = "
             UNION ALL SELECT xmin::text::int8 FROM pg_proc WHERE oid >= $FIRST_OWN
             UNION ALL SELECT xmin::text::int8 FROM pg_rewrite WHERE oid >= $FIRST_OWN
             UNION ALL SELECT xmin::text::int8 FROM pg_database WHERE datname = current_database()
-            UNION ALL SELECT hashtextextended(concat(rolname, rolsuper, rolinherit, rolcanlogin, rolconnlimit), oid::int8) FROM pg_roles
+            UNION ALL SELECT hashtextextended(concat(rolname, rolsuper, rolinherit, rolcanlogin, rolconnlimit, rolvaliduntil), oid::int8) FROM pg_roles
          ) AS versions (version)),
         (SELECT concat_ws(' ', current_date, count(*), sum(hashint8(own.xmin::text::int8)), sum(hashint8(schema.xmin::text::int8)))
          FROM pg_collation AS own JOIN pg_namespace AS schema ON schema.oid = collnamespace),

@@ -6,6 +6,7 @@
 //! client to say ROLLBACK. Until then its portals keep their names, and nothing else.
 
 use freshet_sql::memory::{Tally, out_of_memory};
+use freshet_sql::snapshots;
 use freshet_sql::syntax::{Control, Modes};
 use freshet_types::database::{Isolation, Savepoint, Transaction};
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -189,12 +190,17 @@ impl Session<'_> {
                     self.warn(&SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
                     return self.set_modes(*modes).map(|()| *tag);
                 }
+                self.context.session.activity.transactions.lock().doubts = self.context.runtime.database.doubts();
                 // A BEGIN that fails leaves no block behind.
                 self.set_modes(*modes).inspect_err(|_| self.block().explicit = false).map(|()| *tag)
             }
             Control::SetModes(modes) => {
                 self.warn_if_pointless("SET TRANSACTION", alone);
                 self.set_modes(*modes).map(|()| "SET")
+            }
+            Control::SetSnapshot(name) => {
+                self.warn_if_pointless("SET TRANSACTION", alone);
+                self.import_snapshot(name).map(|()| "SET")
             }
             Control::Commit { chain } => self.end(true, *chain).await,
             Control::Rollback { chain } => self.end(false, *chain).await,
@@ -218,6 +224,20 @@ impl Session<'_> {
                 Ok("ROLLBACK")
             }
         }
+    }
+
+    fn import_snapshot(&mut self, name: &str) -> SqlResult<()> {
+        if self.has_queried() || !self.block().savepoints.is_empty() {
+            let message = "SET TRANSACTION SNAPSHOT must be called before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        if isolation_of(self.isolation())? != Isolation::RepeatableRead {
+            let message = "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        let imported = snapshots::import(name, &self.context)?;
+        (self.block().transaction, self.block().queried) = (Some(imported), true);
+        Ok(())
     }
 
     fn add_savepoint(&mut self, name: &str) -> SqlResult<()> {

@@ -4,6 +4,7 @@ mod definitions;
 mod names;
 mod privileges;
 
+use freshet_context::snapshots::export;
 use freshet_context::system::names::{RELATIONS, look_up};
 use freshet_context::system::{Cell, Index};
 use freshet_types::Type::{self, Int4, Int8, Text};
@@ -52,6 +53,10 @@ static READERS: &[Function] = &[
             .and_then(|key| key.split(' ').zip(1_i64..).find(|(it, _)| *it == column).map(|(_, place)| place))
             .value())
     }),
+    Function {
+        volatility: Volatility::Volatile,
+        ..reader("pg_export_snapshot", &[], Text, |a| text(export(a.context)?))
+    },
     reader("pg_database_size", &[Text], Int8, |a| database_size(a, a.text(0)?)),
     reader("pg_database_size", &[OID], Int8, |a| {
         let name = look_up(Index::of("pg_database", &["oid"], "datname"), &a.integer(0)?.to_string(), a.context)?;

@@ -16,6 +16,7 @@ mod drivers;
 mod dumps;
 mod edges;
 mod everyday;
+mod exported_snapshots;
 mod extensions;
 mod failover;
 mod former_roles;

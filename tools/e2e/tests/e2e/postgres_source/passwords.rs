@@ -97,3 +97,13 @@ async fn pgbouncer_finds_them_with_its_auth_query() {
     assert_eq!(sql(&ann, "SELECT current_user, pg_is_in_recovery()").await, ["ann|t"]);
     assert!(log_in("wrong").await.is_err());
 }
+
+#[tokio::test]
+async fn a_roles_expiry_holds_for_its_password_in_the_nodes_own_file() {
+    let (trio, secrets) = with_passwords().await;
+    let password = secrets.run("user set bob");
+    let refusal = secrets.log_in(&trio.replica, "bob", &password).await.unwrap_err();
+    assert_mentions(&format!("{refusal:?}"), &["password authentication failed"]);
+    trio.run("ALTER ROLE bob VALID UNTIL '9000-01-01'").await;
+    wait_for("the renewal", async || secrets.log_in(&trio.replica, "bob", &password).await.ok()).await;
+}

@@ -1,6 +1,7 @@
 //! A cluster with credentials, and those who should get nothing from it.
 
 mod access;
+mod certificates;
 mod commands;
 mod files;
 mod floods;

@@ -103,3 +103,16 @@ impl Drop for Paused {
         let _ = kill_process(self.0, Signal::CONT);
     }
 }
+
+#[tokio::test]
+async fn a_role_has_no_more_sessions_than_its_connection_limit_unless_it_is_a_superuser() {
+    let roles = "CREATE ROLE ann LOGIN CONNECTION LIMIT 2 VALID UNTIL '2020-01-01'; CREATE ROLE chief LOGIN SUPERUSER CONNECTION LIMIT 1";
+    let trio = Trio::start(roles).await;
+    let _chiefs = [trio.replica_as("chief").await, trio.replica_as("chief").await];
+    // A node that asks for no password has none to expire.
+    let (first, _second) = (trio.replica_as("ann").await, trio.replica_as("ann").await);
+    let third = async || log_in(&trio.replica.sql_address, "ann", "postgres").await;
+    assert!(third().await.unwrap_err().starts_with("53300"));
+    drop(first);
+    wait_for("a place to be free", async || third().await.ok()).await;
+}
