@@ -3,10 +3,10 @@
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::array::{Array, DIMENSIONS_MAX, Dimension, check_elements};
-use freshet_value::cast::output;
-use freshet_value::cast::{Coercion, cast};
+use freshet_value::cast::{Coercion, cast, output};
 use freshet_value::error::{check_length, mistyped};
 use freshet_value::format::with_modifier;
+use freshet_value::typing::element_type;
 
 use super::polymorphic::CollationUse::{Characters, Equality, Order};
 use super::polymorphic::Slot::{self, Any, ArrayOf, Element};
