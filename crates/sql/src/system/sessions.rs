@@ -46,7 +46,8 @@ pub const TABLES: &[SystemTable] = &[
         name: Text = &*name,
         setting: Text = &*setting,
         unit: Text = unit,
-        short_desc: Text = Null,
+        // A node has no descriptions, and monitors cannot read a NULL here.
+        short_desc: Text = "",
         vartype: Text = type_of_setting(&name, &setting),
         pending_restart: Bool = false,
     }),

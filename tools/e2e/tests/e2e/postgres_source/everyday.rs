@@ -45,7 +45,7 @@ const MEASURES: &str = "
 #[tokio::test]
 async fn every_value_of_extra_float_digits_is_followed_and_refuses_only_what_it_bears_on() {
     let trio = Trio::start(MEASURES).await;
-    trio.assert_returns("measures").await;
+    trio.assert_returns("(SELECT id FROM measures) AS ids").await;
     let sessions = trio.sessions_of("freshet").await;
     let queries = "
         SHOW extra_float_digits

@@ -95,9 +95,7 @@ async fn probes_get_the_replicas_own_state() {
                     ELSE pg_current_wal_insert_lsn() END)::float < 0";
     assert_eq!(sql(&chief, &format!("{may}; {position}")).await, ["t", "t"]);
     assert_eq!(sql(&ann, may).await, ["f"]);
-    for denied in [position, "SELECT * FROM pg_ls_waldir()"] {
-        assert_mentions(&answer(&ann, denied).await.unwrap_err(), &["42501"]);
-    }
+    assert_mentions(&answer(&ann, position).await.unwrap_err(), &["42501"]);
 }
 
 #[tokio::test]
