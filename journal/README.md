@@ -172,6 +172,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [420](420-a-third-plan.md) A third plan, and three differences that stay
 - [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
 - [511](511-four-crates-of-sql.md) Four crates of SQL, and one walk
+- [580](580-a-long-read-gives-up-its-place.md) A long read gives up its place
 
 ## Memory
 
@@ -278,6 +279,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [473](473-rights-of-any-size.md) Rights of any size
 - [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
+- [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
 
@@ -308,6 +310,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [242](242-the-order-of-an-upgrade.md) The order of an upgrade
 - [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
+- [600](600-a-record-of-statements.md) A record of statements
+- [601](601-what-monitors-are-told.md) What monitors are told
 
 ## Testing
 
