@@ -99,6 +99,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [343](343-pages-that-point-at-their-children.md) Pages that point at their children
 - [344](344-reading-the-index-alone.md) Reading the index alone
 - [345](345-what-a-short-query-costs.md) What a short query costs
+- [590](590-tokens-for-search.md) Tokens for search, ranges and BRIN
 
 ## The primary
 
@@ -279,6 +280,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [473](473-rights-of-any-size.md) Rights of any size
 - [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
+- [530](530-counting-after-cluster.md) Counting a table after `CLUSTER`
 - [540](540-patches-of-the-mirror.md) The mirror gets patches, and resumes
 - [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip

@@ -3,7 +3,7 @@
 
 pub mod hstore;
 pub mod json_path;
-mod letters;
+pub mod letters;
 pub mod ltree;
 mod mac_address;
 pub mod position;
