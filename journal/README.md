@@ -283,6 +283,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [530](530-counting-after-cluster.md) Counting a table after `CLUSTER`
 - [540](540-patches-of-the-mirror.md) The mirror gets patches, and resumes
 - [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
+- [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
+- [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
