@@ -129,6 +129,12 @@ impl Trio {
             (self.run(&has_moved).await == ["t"]).then_some(())
         })
         .await;
+        // The slot follows a moment later, and these files were written in less than that.
+        wait_for("the slot to be within its cap", async || {
+            self.catch_up(&self.replica).await;
+            (self.run(&format!("SELECT pg_current_wal_lsn() - restart_lsn < 64e6 {slot}")).await == ["t"]).then_some(())
+        })
+        .await;
         self.run("CHECKPOINT").await;
     }
 
