@@ -31,11 +31,20 @@ pub(super) static FUNCTIONS: &[Function] = &[
     stable("pg_backend_pid", Int4, |a| Ok(Value::Int(a.context.session.activity.pid.into()))),
     Function { arguments: &[Int4], ..volatile("pg_cancel_backend", Bool, |a| signal(a, |it| it.interrupt.raise())) },
     Function { arguments: &[Int4], ..volatile("pg_terminate_backend", Bool, |a| signal(a, Activity::end)) },
+    volatile("pg_stat_statements_reset", Text, reset_statements),
     volatile("pg_current_wal_lsn", Text, primary_position),
     volatile("pg_current_wal_flush_lsn", Text, primary_position),
     volatile("pg_current_wal_insert_lsn", Text, primary_position),
     volatile("freshet_position", Text, |a| text(target_of_session(a.context)?.to_string())),
     volatile("pg_last_wal_replay_lsn", Text, replica_position),
+    volatile("pg_last_wal_receive_lsn", Text, |a| {
+        a.context.runtime.database.reception()?.map_or(Ok(Value::Null), |it| text(it.position.to_string()))
+    }),
+    volatile("pg_is_wal_replay_paused", Bool, |a| in_recovery(a, Value::Bool(false))),
+    volatile("pg_get_wal_replay_pause_state", Text, |a| in_recovery(a, Value::Text("not paused".into()))),
+    stable("pg_postmaster_start_time", TimestampTz, |a| {
+        Ok(Value::Timestamp(a.context.runtime.statistics.started.0 as i64))
+    }),
     volatile("pg_last_xact_replay_timestamp", TimestampTz, |a| {
         Ok(a.context.runtime.database.last_commit_time().map_or(Value::Null, |time| Value::Timestamp(time.0 as i64)))
     }),
@@ -96,11 +105,27 @@ fn signal(a: Arguments<'_>, send: fn(&Activity)) -> SqlResult<Value> {
     Ok(Value::Bool(true))
 }
 
+/// Gives the empty string that PostgreSQL prints for `void`.
+fn reset_statements(a: Arguments<'_>) -> SqlResult<Value> {
+    if !a.context.session.user.oversees_all() {
+        let message = "permission denied for function pg_stat_statements_reset";
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    }
+    a.context.runtime.statistics.statements.reset();
+    text("")
+}
+
 fn random_uuid(a: Arguments<'_>) -> SqlResult<Value> {
     let random = &a.context.runtime.random;
     let mut uuid = (u128::from(random.next_u64()) << 64 | u128::from(random.next_u64())).to_be_bytes();
     (uuid[6], uuid[8]) = (uuid[6] & 0x0f | 0x40, uuid[8] & 0x3f | 0x80);
     Ok(Value::Uuid(uuid))
+}
+
+/// Gives `answer` on a replica. Nothing can pause one's replay.
+fn in_recovery(a: Arguments<'_>, answer: Value) -> SqlResult<Value> {
+    let not_so = || SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "recovery is not in progress");
+    a.context.runtime.database.is_replica().then_some(answer).ok_or_else(not_so)
 }
 
 fn primary_position(a: Arguments<'_>) -> SqlResult<Value> {
