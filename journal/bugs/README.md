@@ -618,6 +618,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With `--publication`, a slot that `pg_upgrade` had carried to a new server kept WAL without a cap](upgrade-carries-a-nameless-slot-past-the-cap.md)
 - Fixed: [A slot that `pg_upgrade` had carried to a new server kept WAL without a cap](upgrade-carries-our-slot-past-the-cap.md)
 - Fixed: [`VACUUM FULL` deadlocked with the mirror for 30 s](vacuum-full-deadlocks-with-the-decoder.md)
+- Fixed: [Views that join wide tables held up the source's migrations](views-with-wide-joins-block-the-sources-ddl.md)
 - Fixed: [`--max-source-wal` was not enforced while no sender was free](wal-cap-fails-when-no-sender-is-free.md)
 - Fixed: [With `--read wal`, a slot is left behind when the database is swapped for another, and keeps WAL for ever](wal-slot-left-by-a-renamed-database.md)
 

@@ -9,6 +9,7 @@
 
 mod catalogs;
 mod content;
+mod giving_way;
 mod pages;
 mod patches;
 mod reading;
@@ -167,11 +168,14 @@ impl<'a> MirrorReader<'a> {
             in_time(sql.execute("SET client_encoding = 'SQL_ASCII'")).await?;
         }
         in_time(sql.execute(HANG_UP_IF_SILENT)).await?;
+        let giving_way = giving_way::GivingWay::of(sql, self.source).await?;
         loop {
             let after = self.mailbox.readings.lock().latest.number;
             self.began = Instant::now();
             self.shards.withhold(withheld::Withheld::of(self.source));
-            while !reading::run(sql, &mut self.shards, &mut self.pages, &|pages| offer(pages, &self.parts)).await? {
+            while !reading::run(sql, giving_way, &mut self.shards, &mut self.pages, &|pages| offer(pages, &self.parts))
+                .await?
+            {
                 self.send_pages().await?;
             }
             let (mirror, gaps) = self.shards.index(&self.pages.declared);

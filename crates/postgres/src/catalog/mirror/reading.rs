@@ -19,6 +19,7 @@ use tracing::debug;
 
 use super::catalogs::Objects;
 use super::content::{Content, PrintedRoutine, PrintedView};
+use super::giving_way::GivingWay;
 use super::pages::Pages;
 use super::shards::{Shards, ask};
 use super::trouble::Gaps;
@@ -37,7 +38,7 @@ const HANG_UP_IF_LOCKING: &str = "SET LOCAL idle_in_transaction_session_timeout 
 const RELATIONS_AT_ONCE: usize = 32;
 /// A statement keeps the locks of all its relations until it ends. A batch that takes longer is split.
 const BATCH_TIMEOUT: &str = "SET LOCAL statement_timeout = '1s'";
-/// One relation cannot be split, and holds up only its own migrations.
+/// One relation cannot be split, so it [gives way](GivingWay) instead.
 const RELATION_TIMEOUT: &str = "SET LOCAL statement_timeout = '25s'";
 /// Texts can be checked only once their snapshot has ended. With this much of them, a reading ends early.
 const UNCHECKED_BYTES_MAX: usize = 4 << 20;
@@ -59,6 +60,7 @@ type ViewDigests = BTreeMap<String, (i64, String)>;
 /// Returns false if it has ended early. The pages must then be sent, and the next reading goes on.
 pub(super) async fn run(
     sql: &mut Connection,
+    giving_way: GivingWay<'_>,
     shards: &mut Shards,
     pages: &mut Pages,
     offer: &(dyn Fn(&mut Pages) -> Result<()> + Sync),
@@ -73,7 +75,8 @@ pub(super) async fn run(
         let (catalogs, withheld) = (&shards.catalogs, &shards.withheld);
         let mut read = async |sql: &mut Connection, pages: &mut Pages, objects: Objects<'_>, places: &[u8]| {
             let (fetch_rows, gaps) = (&mut fetch_rows, Gaps::default());
-            let reading = ShardReading { sql, pages, offer, fetch_rows, objects, withheld, gaps, has_gaps: false };
+            let reading =
+                ShardReading { sql, giving_way, pages, offer, fetch_rows, objects, withheld, gaps, has_gaps: false };
             reading.run(catalogs.rows_of_objects(places, objects, withheld)).await
         };
         for (&range, shard) in &mut shards.by_range {
@@ -179,6 +182,7 @@ async fn view_digests(sql: &mut Connection, condition: &str) -> Result<String> {
 /// The reading of one shard or patch.
 struct ShardReading<'a> {
     sql: &'a mut Connection,
+    giving_way: GivingWay<'a>,
     pages: &'a mut Pages,
     offer: &'a (dyn Fn(&mut Pages) -> Result<()> + Sync),
     /// How many rows to fetch at once of each relation, as its last ones have shown.
@@ -284,7 +288,8 @@ impl ShardReading<'_> {
     /// Returns why some are left out, as when a relation is locked. Each view is added as its row of `view-texts.sql`.
     async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 6]>) -> Result<Option<String>> {
         (self.offer)(self.pages)?;
-        let timeout = if relations.len() == 1 { RELATION_TIMEOUT } else { BATCH_TIMEOUT };
+        let is_alone = relations.len() == 1;
+        let timeout = if is_alone { RELATION_TIMEOUT } else { BATCH_TIMEOUT };
         let relations = format!("{}::oid[]", array(relations));
         let queries =
             concat!(include_str!("view-texts.sql"), ";\n", include_str!("definitions.sql"), ";\nROLLBACK TO clean")
@@ -294,7 +299,9 @@ impl ShardReading<'_> {
             self.sql.of_own_objects(&queries).await?.replace("$IS_WITHHELD", &self.withheld.default_of_column());
         let mut rows = Vec::new();
         let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
-        if let Some(refusal) = attempt(self.sql, &format!("{timeout};\n{queries}"), keep).await? {
+        let statements = format!("{timeout};\n{queries}");
+        let printing = attempt(self.sql, &statements, keep);
+        if let Some(refusal) = if is_alone { self.giving_way.run(printing).await? } else { printing.await? } {
             return Ok(Some(refusal.message));
         }
         for row in rows {

@@ -44,7 +44,9 @@ async fn nodes_go_on_from(sample: &Path, front_end: &str) {
     }
     let end = decoder.wait_until("has opened its stream", |status| status.received.is_some()).await.position;
     // A replica that is still starting has position zero too, and lists no transaction.
-    let status = replica.wait_until("has applied it all", |it| it.received.is_some() && it.position >= end).await;
+    replica.wait_until("has applied it all", |it| it.received.is_some() && it.position >= end).await;
+    // A copy's commit may come before its rows.
+    let status = replica.wait_until("has stored the copy", |it| it.tables.not_streaming.is_empty()).await;
     assert_eq!((status.totals.base_backups, status.totals.refills, status.open_transactions.len()), (0, 0, 2));
     assert_eq!(decoder.status().await.totals.refills, 0);
     assert!(replica.terminate().await.success());

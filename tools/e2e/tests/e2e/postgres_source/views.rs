@@ -102,3 +102,23 @@ async fn a_printed_view_keeps_the_schema_of_a_table_that_a_with_query_hides() {
         WHERE schemaname = 'public' ORDER BY viewname";
     assert_eq!(trio.read(query).await, trio.run(query).await);
 }
+
+#[tokio::test]
+async fn a_view_that_is_slow_to_print_gives_way_to_a_migration() {
+    let columns = Vec::from_iter((0..1500).map(|number| format!("measure_{number} real"))).join(", ");
+    let joins =
+        String::from_iter((0..16).map(|number| format!(" LEFT JOIN measures m{number} ON m{number}.id = o.id")));
+    let trio = Trio::start(&format!("{ORDERS} CREATE TABLE measures (id int PRIMARY KEY, {columns})")).await;
+    let is_printing = "EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+        WHERE relation = 'orders'::regclass AND query ~ '^SET LOCAL statement_timeout = .25s')";
+    // The printing may end by itself before the lock is asked for.
+    wait_for("the printing to be cancelled", async || {
+        trio.run(&format!("CREATE OR REPLACE VIEW report AS SELECT o.id FROM orders o {joins}")).await;
+        trio.wait_on_source(is_printing).await;
+        trio.run("BEGIN; LOCK orders; COMMIT").await;
+        trio.postgres.log().contains("canceling statement due to user request").then_some(())
+    })
+    .await;
+    trio.run("CREATE OR REPLACE VIEW report AS SELECT id FROM orders; INSERT INTO orders VALUES (1)").await;
+    trio.assert_returns("report").await;
+}
