@@ -8,6 +8,9 @@
 rule ever applies to a character, so going back comes to remembering the last place at which the token could have ended. Phrases, `ts_rank_cd` and
 `ts_headline` share one evaluator of queries.
 
+A query is held as its text, which prints `a & (b & c)` without parentheses. One of 25,000 random queries on 18 showed that this matters, under a NOT within a
+phrase. That form is refused.
+
 **Letters.** The source asks its C library. If this machine has the same one, so do we; otherwise only characters on which all agree are taken.
 Of 19,215 code points tried in four expressions on 15 and 18, one was wrong: U+05C8, a mark that is newer than PostgreSQL's table of widths. It is now refused.
 

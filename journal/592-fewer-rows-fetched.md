@@ -10,7 +10,7 @@ versions first, and skips the candidates that are not among them. The engine's r
 row that would be fetched, and under half of the table. Those figures are reasoned, and were not tuned.
 
 **`INCLUDE`.** The columns go at the end of the entry as a row has them, so a numeric keeps its scale and a zero its sign. So do the key's own columns, where
-the key has lost something. An index's definition gains a field only if it has such columns, so no other table's stored bytes change.
+the key has lost something. Leaving the definition's new field out where it is empty broke `freshet verify`, whose messages have no lengths for structs.
 
 **Not built.** Carrying columns that probes keep fetching, fetching in sorted batches, and costs that know the cache's misses. Batches would not help a probe
 for one value, whose candidates already come in the order of their pages.

@@ -175,6 +175,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
 - [511](511-four-crates-of-sql.md) Four crates of SQL, and one walk
 - [580](580-a-long-read-gives-up-its-place.md) A long read gives up its place
+- [581](581-plans-that-outlast-ddl.md) Plans that outlast DDL on other names
 - [591](591-the-whole-text-parser.md) The whole text parser, and other languages
 
 ## Memory
@@ -285,6 +286,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [530](530-counting-after-cluster.md) Counting a table after `CLUSTER`
 - [540](540-patches-of-the-mirror.md) The mirror gets patches, and resumes
 - [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
+- [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
+- [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
@@ -316,6 +319,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [242](242-the-order-of-an-upgrade.md) The order of an upgrade
 - [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
+- [600](600-a-record-of-statements.md) A record of statements
+- [601](601-what-monitors-are-told.md) What monitors are told
 
 ## Testing
 

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use freshet_types::database::{Transaction, View};
 use freshet_types::{SqlError, SqlResult, Timestamp};
 use freshet_value::locale::Locale;
+use tokio::time::Instant;
 
 use crate::interrupt::Interrupt;
 use crate::labels::LiteralLabels;
@@ -24,6 +25,8 @@ pub struct Context {
     /// What the statement has read of the system tables. Only an analytical query has one.
     pub catalog: Option<Arc<Catalog>>,
     pub statement_time: Timestamp,
+    /// The same moment, by the clock that measures how long the statement takes.
+    pub began: Instant,
     pub locale: Locale,
     pub interrupt: Interrupt,
     /// Which of the source's functions are running, and what they share.
@@ -46,6 +49,7 @@ impl Context {
             session: SessionState::default(),
             catalog: None,
             statement_time: Timestamp::default(),
+            began: Instant::now(),
             locale: Locale::default(),
             interrupt: Interrupt::default(),
             frame: Frame::default(),
@@ -96,6 +100,13 @@ impl Context {
 
     pub fn with_labels(&self, labels: &Arc<LiteralLabels>) -> Box<Context> {
         Box::new(Context { labels: Some(labels.clone()), ..self.clone() })
+    }
+
+    /// The context in which to make a plan that is to outlast DDL on the names that it does not look up.
+    pub fn for_planning(&self) -> Context {
+        let mut context = self.clone();
+        context.locale.overrides = self.locale.overrides.recording();
+        context
     }
 
     pub fn catalog(&self) -> SqlResult<&Catalog> {

@@ -26,7 +26,7 @@ pub struct SourceIndex {
     /// The condition, as SQL, that the rows of a partial index meet.
     pub predicate: Option<String>,
     /// The [numbers](crate::Table::column_numbers) of the columns after `INCLUDE`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub included: Vec<i16>,
 }
 

@@ -72,7 +72,7 @@ fn vector(a: Arguments<'_>, index: usize) -> SqlResult<Vector> {
 }
 
 fn query(a: Arguments<'_>, index: usize) -> SqlResult<Query> {
-    Query::parse(a.text(index)?)
+    Query::parse(a.text(index)?)?.unambiguous()
 }
 
 fn matches(query: &Query, stored: &str) -> SqlResult<Value> {

@@ -1,7 +1,7 @@
 //! `tsquery`: a condition on a document's lexemes, as in `'fat' & ( 'cat':* | !'rat' )`.
 
 use freshet_types::index::Wanted;
-use freshet_types::{SqlResult, Value};
+use freshet_types::{SqlError, SqlResult, Value};
 
 use super::vector::{Vector, quoted};
 
@@ -65,6 +65,22 @@ impl Query {
         words
     }
 
+    /// Refuses a query whose matches may hang on how its ANDs are grouped, which a stored value does not tell.
+    /// Within a phrase, an AND that fails under a NOT has a width only if both its sides hold.
+    pub fn unambiguous(self) -> SqlResult<Query> {
+        let is_and = |node: &Node| matches!(node, Node::Both(Connective::And, _));
+        let is_chain = |node: &Node| matches!(node, Node::Both(Connective::And, sides) if sides.iter().any(is_and));
+        let negates_chain = |node: &Node| matches!(node, Node::Not(inner) if inner.has(&is_chain));
+        let is_doubtful =
+            |node: &Node| matches!(node, Node::Both(Connective::Phrase(_), _)) && node.has(&negates_chain);
+        match &self.0 {
+            Some(root) if root.has(&negates_chain) && root.has(&is_doubtful) => {
+                Err(SqlError::unsupported("a phrase that negates several ANDs in a row"))
+            }
+            _ => Ok(self),
+        }
+    }
+
     /// `numnode`.
     pub fn nodes(&self) -> usize {
         self.0.as_ref().map_or(0, Node::count)
@@ -126,6 +142,16 @@ impl Node {
             Node::Both(_, sides) => Wanted::all([sides[0].wanted(of_word), sides[1].wanted(of_word)]),
             Node::Not(_) | Node::Stop => None,
         }
+    }
+
+    /// Whether this node or any within it passes `test`.
+    fn has(&self, test: &dyn Fn(&Node) -> bool) -> bool {
+        test(self)
+            || match self {
+                Node::Word(_) | Node::Stop => false,
+                Node::Not(inner) => inner.has(test),
+                Node::Both(_, sides) => sides[0].has(test) || sides[1].has(test),
+            }
     }
 
     fn count(&self) -> usize {

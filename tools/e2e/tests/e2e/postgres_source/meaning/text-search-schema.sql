@@ -6,7 +6,8 @@ AS $$ DECLARE each text[] := string_to_array(choices, '¦'); BEGIN RETURN each[1
 CREATE FUNCTION several(choices text, separator text, most int) RETURNS text LANGUAGE sql
 AS $$ SELECT concat(string_agg(pick(choices), separator)) FROM generate_series(0, (random() * most)::int) $$;
 CREATE FUNCTION a_query(depth int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
-    RETURN pick('¦¦¦¦!') || CASE WHEN random() * 3 > depth THEN pick('fat¦cats¦ra:*¦rats¦the¦fat:A¦well-known¦node.js¦sat:BD')
+    -- Replicas refuse a phrase that negates a chain of ANDs, so a deep part is not negated.
+    RETURN pick(CASE WHEN depth < 2 THEN '¦¦¦!' ELSE '¦' END) || CASE WHEN random() * 3 > depth THEN pick('fat¦cats¦ra:*¦rats¦the¦fat:A¦well-known¦node.js¦sat:BD')
         ELSE '(' || a_query(depth - 1) || pick(' & ¦ & ¦ | ¦ | ¦ <-> ¦ <2> ¦ <0> ') || a_query(depth - 1) || ')' END;
 END $$;
 CREATE FUNCTION without_accents(text) RETURNS text IMMUTABLE STRICT LANGUAGE sql AS $$ SELECT public.unaccent('public.unaccent', $1) $$;

@@ -34,6 +34,8 @@ async fn compare_on(postgres: Postgres, locale: &str) {
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+    pair.compare("?SELECT 'a:1 b:2 c:3 d:7 e:8 f:9'::tsvector @@ to_tsquery('simple', 'e <-> (!((a <-> b) & (c & d)) <-> f)'), \
+        ts_headline('simple', 'a b c d x y f z', to_tsquery('simple', '!((a <-> b) & (c & d)) <0> f'), 'MaxFragments=1, MaxWords=2, MinWords=1')").await;
     pair.compare(
         "?SELECT to_tsvector('french', 'ambiguë')\n?SELECT unaccent('½')\n?SELECT to_tsvector('german', 'Lehrerinnen')",
     )
