@@ -20,11 +20,14 @@ enum Stage {
 }
 
 /// By the start of a thread's name.
-const STAGES: [(&str, Stage); 8] = [
+const STAGES: [(&str, Stage); 11] = [
     ("commit lane", Stage::Receiving),
     ("bulk lane", Stage::Receiving),
     ("decoder", Stage::Receiving),
     ("source", Stage::Receiving),
+    ("wal reader", Stage::Receiving),
+    ("converter", Stage::Receiving),
+    ("packer", Stage::Receiving),
     ("sealer", Stage::Receiving),
     ("applier", Stage::Storing),
     ("stager", Stage::Storing),

@@ -2,6 +2,8 @@
 //!
 //! Invariant: all bytes here are those of whole records that [`Pages`](crate::pages::Pages) has given out.
 
+use std::ops::Range;
+
 use freshet_types::Lsn;
 
 use crate::Version;
@@ -19,6 +21,13 @@ struct Place {
     end: Lsn,
     /// Where its bytes end. They begin where those of the record before it do.
     bytes_end: usize,
+}
+
+/// Where some bytes of a record lie among the copies.
+#[derive(Clone, Copy)]
+pub struct Part {
+    start: u32,
+    end: u32,
 }
 
 impl CheckedRecords {
@@ -42,6 +51,27 @@ impl CheckedRecords {
     /// Adds a record that [is only about an index](Record::is_only_about_index), with nothing but its place.
     pub fn push_stand_in(&mut self, start: Lsn, end: Lsn) {
         self.places.push(Place { start, end, bytes_end: self.bytes.len() });
+    }
+
+    /// Finds the copy of some `bytes` of the record that was pushed last.
+    #[inline]
+    pub fn part_of_last(&self, record: &Record, bytes: &[u8]) -> Part {
+        let (whole, part) = (record.bytes.as_ptr_range(), bytes.as_ptr_range());
+        assert!(whole.start <= part.start && part.end <= whole.end, "the bytes are the record's");
+        let end = self.bytes.len() - (whole.end.addr() - part.end.addr());
+        Part { start: (end - bytes.len()) as u32, end: end.try_into().expect("a slice has some megabytes at most") }
+    }
+
+    /// The bytes that [`CheckedRecords::part_of_last`] has found.
+    #[inline]
+    pub fn part(&self, Part { start, end }: Part) -> &[u8] {
+        &self.bytes[start as usize..end as usize]
+    }
+
+    /// Where the record with this index lies in the WAL.
+    #[inline]
+    pub fn span(&self, index: usize) -> Range<Lsn> {
+        self.places[index].start..self.places[index].end
     }
 
     /// How many records there are.

@@ -17,11 +17,19 @@ pub(crate) fn direct<'a>(datum: Datum<'a>, ty: &Type) -> Option<Field<'a>> {
         Datum::Stored(bytes) => read_scalar(bytes, ty),
         Datum::Binary(bytes) => read_sent_scalar(bytes, ty),
         Datum::Text(text) if ty.is_stored_as_text() => {
-            (text.is_ascii() || str::from_utf8(text).is_ok()).then_some(Field::Text(text))
+            (is_ascii(text) || str::from_utf8(text).is_ok()).then_some(Field::Text(text))
         }
         Datum::Text(text) => printed_integer(text, ty).map(Field::Int),
         Datum::Null | Datum::Unchanged => None,
     }
+}
+
+/// Looks at a word at a time, and the last word overlaps the one before. The library's own takes up to 31 bytes singly.
+#[inline(always)]
+fn is_ascii(text: &[u8]) -> bool {
+    let Some(last) = text.last_chunk() else { return text.iter().all(u8::is_ascii) };
+    let bits = text.as_chunks().0.iter().fold(u64::from_ne_bytes(*last), |bits, word| bits | u64::from_ne_bytes(*word));
+    bits & 0x8080_8080_8080_8080 == 0
 }
 
 fn printed_integer(text: &[u8], ty: &Type) -> Option<i64> {
@@ -134,6 +142,10 @@ mod tests {
         ] {
             let general = str::from_utf8(text).ok().and_then(|text| parse_printed(text, ty).ok());
             assert_eq!(check(Datum::Text(text), ty, general.as_ref()), is_direct);
+        }
+        for (length, place) in (0..40).flat_map(|length| (0..length).map(move |place| (length, place))) {
+            let text = Vec::from_iter((0..length).map(|index| if index == place { 0xff } else { b'a' }));
+            assert!(!check(Datum::Text(&text), Type::Text, None));
         }
     }
 }

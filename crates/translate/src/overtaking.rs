@@ -84,7 +84,7 @@ impl Races {
         let Ok(mut keys) = inserts.keys().map(Cow::into_owned) else { return };
         keys.extend(new);
         keys.drain(..keys.len().div_ceil(UNCHECKED_ROWS_MAX).saturating_sub(2) * UNCHECKED_ROWS_MAX);
-        keys.chunks_mut(UNCHECKED_ROWS_MAX).for_each(|generation| generation.sort_by_key(rank));
+        keys.chunks_mut(UNCHECKED_ROWS_MAX).for_each(|generation| generation.sort_unstable_by_key(rank));
         keys.shrink_to_fit();
         *inserts = Inserts::Here(keys);
 
@@ -106,6 +106,9 @@ impl Races {
 
     /// The inserters that it seems to have overtaken, with these changes or those that have been placed.
     pub fn overtaken_by(&self, deleter: SourceXid, changes: &[u8]) -> FxHashSet<SourceXid> {
+        if self.inserts.is_empty() && self.overtakings.is_empty() {
+            return FxHashSet::default();
+        }
         let mut overtaken: FxHashSet<_> =
             self.overtakings.iter().filter(|&&(by, _)| by == deleter).map(|&(_, inserter)| inserter).collect();
         let others = || self.inserts.iter().filter(|&(&(inserter, _), _)| inserter != deleter);

@@ -169,6 +169,7 @@ impl<'a> Ending<'a> {
 
 /// If the record ends a command that has changed a catalog, the relations of this database that it
 /// has changed. Zero stands for all of them.
+#[inline]
 pub fn invalidated_by_command<'a>(record: &Record<'a>, database: Oid) -> Option<impl Iterator<Item = Oid> + use<'a>> {
     (record.manager == manager::TRANSACTION && record.info & kind::MASK == kind::INVALIDATIONS).then(|| {
         let messages = Fields(record.main_data).list(INVALIDATION_BYTES).ok();

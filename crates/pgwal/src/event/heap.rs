@@ -67,6 +67,7 @@ pub struct Tids {
 
 impl Tids {
     /// By the `xl_heap_*` structs of PostgreSQL's `heapam_xlog.h`.
+    #[inline(always)]
     pub(crate) fn of(record: &Record) -> Result<Tids, Malformed> {
         let at =
             |page, skipped| Ok::<_, Malformed>(Tid { page, offset: Fields(record.main_data).skip(skipped)?.u16()? });
@@ -85,6 +86,7 @@ impl Tids {
 const UNKNOWN_FLAG: Error = Error::Unknown("a change of a row has an unknown flag");
 
 impl<'a> Edit<'a> {
+    #[inline(always)]
     pub(super) fn of(record: &Record<'a>) -> Result<Option<(File, Edit<'a>)>, Error> {
         let edit = match (record.manager, record.info & 0x70) {
             (manager::HEAP, 0x00) => insert(record)?,
@@ -109,6 +111,7 @@ mod inserting {
     pub const KNOWN: u8 = 0x3f;
 }
 
+#[inline(always)]
 fn insert<'a>(record: &Record<'a>) -> Result<Edit<'a>, Error> {
     use inserting::*;
     let row = Tuple(record.block_data);
@@ -121,6 +124,7 @@ fn insert<'a>(record: &Record<'a>) -> Result<Edit<'a>, Error> {
     })
 }
 
+#[inline(always)]
 fn insert_many<'a>(record: &Record<'a>) -> Result<Edit<'a>, Error> {
     use inserting::*;
     const BEGINS_PAGE: u8 = 0x80;
@@ -135,6 +139,7 @@ fn insert_many<'a>(record: &Record<'a>) -> Result<Edit<'a>, Error> {
     })
 }
 
+#[inline(always)]
 fn update<'a>(record: &Record<'a>, is_heap_only: bool) -> Result<Edit<'a>, Error> {
     const HAS_OLD_ROW: u8 = 1 << 2;
     const HAS_OLD_KEY: u8 = 1 << 3;
@@ -152,6 +157,7 @@ fn update<'a>(record: &Record<'a>, is_heap_only: bool) -> Result<Edit<'a>, Error
     })
 }
 
+#[inline(always)]
 fn delete<'a>(record: &Record<'a>) -> Result<Edit<'a>, Error> {
     const HAS_OLD_ROW: u8 = 1 << 1;
     const HAS_OLD_KEY: u8 = 1 << 2;
@@ -186,6 +192,7 @@ impl<'a> PackedRows<'a> {
 impl<'a> Iterator for PackedRows<'a> {
     type Item = Result<Tuple<'a>, Malformed>;
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         self.count = self.count.checked_sub(1)?;
         let mut fields = Fields(self.data);

@@ -35,6 +35,7 @@ pub enum Event<'a> {
 }
 
 impl<'a> Event<'a> {
+    #[inline(always)]
     pub fn of(record: &Record<'a>) -> Result<Option<Event<'a>>, Error> {
         const SHUTDOWN_CHECKPOINT: u8 = 0x00;
         const END_OF_RECOVERY: u8 = 0x90;

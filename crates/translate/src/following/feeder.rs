@@ -114,6 +114,17 @@ impl Feeder {
         Ok(())
     }
 
+    /// Takes a record that changes a page of this file and does nothing else, if the follower needs no
+    /// more than its place. Otherwise returns false, and the record must be given as usual.
+    #[inline]
+    pub(crate) fn pass_over(&mut self, file: File, record: Range<Lsn>) -> bool {
+        let is_passed = record.end <= self.read_through || self.follower.pass_over(file, record.start);
+        if is_passed {
+            self.read_through = self.read_through.max(record.end);
+        }
+        is_passed
+    }
+
     /// Begins to feed, if the checkpoint's history has been proved. The follower must have had the
     /// stream's last commit, and no later one that has changed the catalog.
     pub(crate) fn finish_catching_up(&mut self) -> Result<bool> {
@@ -210,7 +221,7 @@ impl Feeder {
 
     /// `None` if the transaction has left the catalogs alone, or if the tables do not take it from here.
     #[inline]
-    pub(crate) fn commit(&mut self, xid: SourceXid, known: &Catalog) -> Result<Option<Migration>> {
+    pub(crate) fn commit(&mut self, xid: SourceXid, known: &Catalog) -> Result<Option<Box<Migration>>> {
         let Some(committed) = self.follower.commit(xid) else { return Ok(None) };
         let (view, touched) = (self.follower.view(), &committed.touched);
         let judge = match &mut self.stage {
@@ -231,7 +242,7 @@ impl Feeder {
         committed.lapsed_files.iter().for_each(|&(table, file)| judge.note_lapse(table, file));
         let affected = judge.affected(view, touched);
         self.prepare_to_judge(&affected)?;
-        Ok(Some(Migration { committed, affected }))
+        Ok(Some(Migration { committed, affected }.into()))
     }
 
     /// Notes the texts that these relations need. Fails if one needs a default that a checkpoint has left out.

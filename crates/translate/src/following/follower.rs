@@ -277,6 +277,13 @@ impl Follower {
         Ok(())
     }
 
+    /// Stands in for [`Follower::read`] of a record that changes a page of this file, unless that is a catalog's.
+    #[inline]
+    pub(super) fn pass_over(&mut self, file: File, start: Lsn) -> bool {
+        self.state.transactions.pass(start);
+        self.state.files.contents(file).is_none()
+    }
+
     /// Joining does not wait for other databases' transactions. Of our catalogs they can change only the shared ones,
     /// and their commit records say whether they have.
     fn watch_old_transactions(&mut self, record: &Record) -> Result<()> {

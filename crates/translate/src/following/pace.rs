@@ -93,7 +93,7 @@ impl Translator {
     pub(crate) fn approach_followed(
         &mut self,
         (xid, record): (SourceXid, CommitRecord),
-        migration: &mut Option<Migration>,
+        migration: &mut Option<Box<Migration>>,
         feeder: &mut Feeder,
     ) -> Result<Option<CatalogChange>, Awaited> {
         let committed = migration.as_ref().map(|migration| &migration.committed);
@@ -121,7 +121,7 @@ impl Translator {
             self.stretches.approach(&mut self.log, xid, record.start);
         }
         let (known, overrides) = (self.log.catalog(), self.tables.last_overrides(&self.log));
-        let objects = migration.take().map(|migration| feeder.changed_objects(migration, known, overrides));
+        let objects = migration.take().map(|migration| feeder.changed_objects(*migration, known, overrides));
         let number = objects.as_ref().filter(|it| !it.is_empty()).map(|_| self.pace.unseen.number_change());
         self.pace.unseen.note(xid, record.start, number);
         let place = Place::InTransaction { after_reading: number.unwrap_or(0) };

@@ -1,5 +1,7 @@
 //! One pass over the WAL: it sorts the records by transaction, and hands the translator each that commits or grows large.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use freshet_pgwal::Error;
 use freshet_pgwal::event::{Edit, Ending, Event, invalidated_by_command};
@@ -18,6 +20,7 @@ use super::outrunning;
 use super::rows::RowReaders;
 use super::slice::Records;
 use super::subxids::Subxids;
+use super::summary::FIRST_OWN_FILE;
 use crate::following::{CatalogCheckpoint, Feeder, Migration, OpenView, Proof};
 use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
@@ -27,9 +30,6 @@ use crate::system_catalog::View;
 use crate::tables::table_mut;
 use crate::{Interruption, Result};
 use crate::{Rows, Sequencer, SourceSnapshot, Translator, failover};
-
-/// Files with lower numbers are catalogs, or tables that `postgres --single` has made after `initdb`.
-const FIRST_OWN_FILE: u32 = 16384;
 
 pub(super) struct Cursor {
     pub open: OpenTransactions,
@@ -277,8 +277,8 @@ impl Cursor {
                 }
                 if commit.translate_rows(&mut self.readers, translator)? {
                     let finished = commit.finish(&mut self.readers, translator);
-                    self.open.recycle(&mut commit.transaction, &translator.budget);
-                    self.committing = None;
+                    let ended = self.committing.take().expect("it was found above").transaction;
+                    self.open.recycle(ended, &translator.budget);
                     finished?;
                 }
                 continue;
@@ -290,10 +290,29 @@ impl Cursor {
             if self.end() > limit {
                 return Err(Malformed("two of its senders disagree on where a record ends").into());
             }
-            if let Some(stop) = self.read_record(translator)? {
+            self.read_summaries(translator)?;
+            if !self.open.has_due()
+                && let Some(stop) = self.read_record(translator)?
+            {
                 return Ok(stop);
             }
         }
+    }
+
+    /// Takes the next records that a worker has summed up, until a buffer is due. For these, all that
+    /// [`Cursor::read_record`] would do is to tell the feeder their places, and to buffer their rows.
+    fn read_summaries(&mut self, translator: &mut Translator) -> Result<()> {
+        let Cursor { input, open, feeder, scope, past, .. } = self;
+        while !open.has_due()
+            && let Some((summary, checked, origin)) =
+                input.next_summary(|file, span| feeder.as_mut().is_none_or(|feeder| feeder.pass_over(file, span)))
+        {
+            if let Some(edit) = summary.edit(checked) {
+                let event = Event::Edit(summary.file, edit, summary.tids);
+                buffer(origin, event, open, feeder.as_deref_mut(), *scope, past.as_ref(), translator)?;
+            }
+        }
+        Ok(())
     }
 
     fn read_record(&mut self, translator: &mut Translator) -> Result<Option<Stop>> {
@@ -394,7 +413,7 @@ impl Cursor {
             }
             // Such an image may name no transaction, and no rollback to a savepoint undoes it.
             if let Some((top, files)) = self.open.creator_of(file) {
-                let mut catalog = SeenBy::of(self.feeder.as_deref_mut(), top, &record);
+                let mut catalog = SeenBy::of(self.feeder.as_deref_mut(), top, record.start..record.end);
                 let is_forgotten = catalog.as_ref().is_some_and(SeenBy::is_forgotten);
                 let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
                 if is_forgotten || files.is_in_use(file, Sight { log: &mut translator.log, catalog }) {
@@ -406,17 +425,9 @@ impl Cursor {
             Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) if !is_of_our_file => {}
             Event::Truncated(database, _) if database != self.database => {}
             Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) | Event::Truncated(..) => {
-                let top = self.open.top_of(record.xid)?;
-                let is_past = self.past.as_ref().is_some_and(|snapshot| translator.has_ended_by(snapshot, top));
-                if record.xid != 0 && self.scope.has(top) && !is_past {
-                    let mut catalog = SeenBy::of(self.feeder.as_deref_mut(), top, &record);
-                    if catalog.as_ref().is_some_and(SeenBy::is_forgotten) {
-                        self.open.lose_track_of_files(top, record.start);
-                    }
-                    let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
-                    let origin = Origin { top, xid: record.xid, lsn: record.start, ticket };
-                    self.open.add(origin, event, translator, catalog)?;
-                }
+                let origin = Origin { xid: record.xid, start: record.start, end: record.end, ticket };
+                let feeder = self.feeder.as_deref_mut();
+                buffer(origin, event, &mut self.open, feeder, self.scope, self.past.as_ref(), translator)?;
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
                 if ending.database.is_none_or(|database| database == self.database) {
@@ -477,8 +488,8 @@ struct SeenBy<'a> {
 impl<'a> SeenBy<'a> {
     /// `None` while the catalog is polled.
     #[inline]
-    fn of(feeder: Option<&'a mut Feeder>, top: SourceXid, record: &Record) -> Option<SeenBy<'a>> {
-        let (feeder, view) = feeder.filter(|feeder| feeder.judge().is_some())?.seen_by(top, record.start..record.end);
+    fn of(feeder: Option<&'a mut Feeder>, top: SourceXid, record: Range<Lsn>) -> Option<SeenBy<'a>> {
+        let (feeder, view) = feeder.filter(|feeder| feeder.judge().is_some())?.seen_by(top, record);
         Some(SeenBy { feeder, view })
     }
 
@@ -509,6 +520,30 @@ impl OpenCatalog for SeenBy<'_> {
     }
 }
 
+/// Adds what a record has done to its transaction, if that is in `scope` and has not ended for the `past` snapshot.
+#[inline(always)]
+fn buffer(
+    origin: Origin,
+    event: Event,
+    open: &mut OpenTransactions,
+    feeder: Option<&mut Feeder>,
+    scope: Scope,
+    past: Option<&SourceSnapshot>,
+    translator: &mut Translator,
+) -> Result<()> {
+    let top = open.top_of(origin.xid)?;
+    let is_past = past.is_some_and(|snapshot| translator.has_ended_by(snapshot, top));
+    if origin.xid == 0 || !scope.has(top) || is_past {
+        return Ok(());
+    }
+    let mut catalog = SeenBy::of(feeder, top, origin.start..origin.end);
+    if catalog.as_ref().is_some_and(SeenBy::is_forgotten) {
+        open.lose_track_of_files(top, origin.start);
+    }
+    let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
+    Ok(open.add(top, origin, event, translator, catalog)?)
+}
+
 /// Ends a session whose feeder cannot go on, so that the next one reads the catalog with SQL.
 fn lose_catalog(why: Interruption, translator: &mut Translator) -> Interruption {
     translator.log.void_checkpoints();
@@ -524,7 +559,7 @@ fn follow(
     listed: &Subxids,
     open: &OpenTransactions,
     translator: &Translator,
-) -> Result<Option<Migration>> {
+) -> Result<Option<Box<Migration>>> {
     feeder.read_through = record.end;
     let (is_relied_on, follower) = (feeder.judge().is_some(), &mut feeder.follower);
     follower.read(record, || open.top_of(record.xid))?;

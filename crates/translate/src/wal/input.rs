@@ -7,13 +7,18 @@
 //! Invariant: with a slice or without, the same records come between two messages, but for those that
 //! are only about an index. The last is always among them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
+use freshet_pgwal::checked::CheckedRecords;
 use freshet_pgwal::pages::Pages;
-use freshet_pgwal::record::Record;
+use freshet_pgwal::record::{File, Record};
 use freshet_pgwal::{Error, Xid};
 use freshet_types::{Lsn, Malformed};
 
+use super::open::Origin;
 use super::slice::{Records, wal_in};
+use super::summary::Summary;
 use super::ticket::Ticket;
 
 pub(super) struct Input {
@@ -61,7 +66,7 @@ impl Input {
     /// Takes what a worker has found in the messages that will be pushed next.
     pub fn expect(&mut self, records: Records, first_ticket: Ticket) {
         assert!(self.slice.is_none(), "slices do not overlap");
-        let start = records.checked.get(0).start;
+        let start = records.checked.span(0).start;
         self.slice = Some(Slice { records, start, first_ticket, pushed: 0, next: None, end: start });
     }
 
@@ -76,23 +81,41 @@ impl Input {
         push_wal(&mut self.pages, message)
     }
 
+    /// The next record, if a worker has summed it up, and `is_enough` says that this will do for its file and its place.
+    #[inline(always)]
+    pub fn next_summary(
+        &mut self,
+        is_enough: impl FnOnce(File, Range<Lsn>) -> bool,
+    ) -> Option<(&Summary, &CheckedRecords, Origin)> {
+        let Slice { records: Records { checked, notes, counts, .. }, first_ticket, pushed, next, end, .. } =
+            self.slice.as_mut()?;
+        let next = next.as_mut().filter(|next| **next < counts[*pushed - 1])?;
+        let ((ticket, summary), span) = (&notes[*next], checked.span(*next));
+        let summary = summary.as_ref().filter(|summary| is_enough(summary.file, span.clone()))?;
+        (*next, *end) = (*next + 1, span.end);
+        let ticket = ticket.in_slice_from(*first_ticket);
+        Some((summary, checked, Origin { xid: summary.xid, start: span.start, end: span.end, ticket }))
+    }
+
     /// The next record, and the ticket of its first change. `None` if another message must come first.
-    #[inline]
+    #[inline(always)]
     pub fn next_record(&mut self) -> Result<Option<(Record<'_>, Ticket)>, Error> {
-        let Some(slice) = &mut self.slice else {
-            return Ok(self.pages.next_record()?.map(|record| (record, Ticket::NONE)));
-        };
-        let Records { checked, tickets, counts, .. } = &slice.records;
-        let Some(next) = &mut slice.next else {
+        if self.slice.as_ref().is_none_or(|slice| slice.next.is_none()) {
             let Some(record) = self.pages.next_record()? else { return Ok(None) };
-            let is_joint = record.start == slice.start;
-            (slice.next, slice.end) = (is_joint.then_some(1), record.end);
-            return Ok(Some((record, if is_joint { slice.first_ticket } else { Ticket::NONE })));
+            let mut ticket = Ticket::NONE;
+            if let Some(slice) = self.slice.as_mut().filter(|slice| slice.start == record.start) {
+                (slice.next, slice.end, ticket) = (Some(1), record.end, slice.first_ticket);
+            }
+            return Ok(Some((record, ticket)));
+        }
+        let slice = self.slice.as_mut().expect("it has been joined");
+        let (Records { checked, notes, counts, .. }, Some(next)) = (&slice.records, &mut slice.next) else {
+            unreachable!("it has been joined");
         };
         if *next == counts[slice.pushed - 1] {
             return Ok(None);
         }
-        let (record, ticket) = (checked.get(*next), tickets[*next].in_slice_from(slice.first_ticket));
+        let (record, ticket) = (checked.get(*next), notes[*next].0.in_slice_from(slice.first_ticket));
         (*next, slice.end) = (*next + 1, record.end);
         Ok(Some((record, ticket)))
     }

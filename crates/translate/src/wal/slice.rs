@@ -21,6 +21,7 @@ use super::WalFormat;
 use super::buffer::{Buffered, Kind, each_change};
 use super::chunks::Chunks;
 use super::conversions::{Converted, Guesses};
+use super::summary::Summary;
 use super::ticket::Ticket;
 use crate::Scratch;
 use crate::pgoutput::SourceXid;
@@ -29,8 +30,8 @@ use crate::pgoutput::SourceXid;
 pub(super) struct Records {
     /// Those that are only about an index are left out, but for the first record and the last of each message.
     pub checked: CheckedRecords,
-    /// For each record, the ticket within the slice of its first change.
-    pub tickets: Vec<Ticket>,
+    /// For each record, the ticket within the slice of its first change, and its summary if it has one.
+    pub notes: Vec<(Ticket, Option<Summary>)>,
     /// For each message, how many records have ended by its end.
     pub counts: Vec<usize>,
     /// The reader, as it stands after the last message.
@@ -61,7 +62,7 @@ pub(super) fn wal_in(message: &Bytes) -> Result<Option<(Lsn, Bytes)>, Malformed>
 /// Reads a slice. `None` if it has no record, or any that the cursor must see for itself.
 pub(super) fn read(format: WalFormat, guesses: &Guesses, messages: &[Bytes]) -> Option<(Records, Converted)> {
     let wal_bytes = messages.iter().map(Bytes::len).sum();
-    let (chunks, scratch, mut tickets, mut counts) = <(_, _, Vec<_>, Vec<_>)>::default();
+    let (chunks, scratch, mut notes, mut counts) = <(_, _, Vec<_>, Vec<_>)>::default();
     let mut converter = Converter { guesses, converted: Converted::with_capacity(wal_bytes), chunks, scratch };
     let (mut checked, mut pages) = (CheckedRecords::with_capacity(format.version, wal_bytes), None);
     for message in messages {
@@ -84,8 +85,10 @@ pub(super) fn read(format: WalFormat, guesses: &Guesses, messages: &[Bytes]) -> 
                     continue;
                 }
                 checked.push(&record).then_some(())?;
-                tickets.push(converter.converted.next_ticket());
-                if let Some(Event::Edit(file, edit, tids)) = Event::of(&record).ok()?
+                let event = Event::of(&record).ok()?;
+                let summary = Summary::of(&record, event.as_ref(), format.database, &checked);
+                notes.push((converter.converted.next_ticket(), summary));
+                if let Some(Event::Edit(file, edit, tids)) = event
                     && file.database == format.database
                 {
                     converter.add(record.xid, file, edit, tids).ok()?;
@@ -94,17 +97,18 @@ pub(super) fn read(format: WalFormat, guesses: &Guesses, messages: &[Bytes]) -> 
             // The cursor and its feeder must stand where they would without a worker.
             if let Some((start, end)) = left_out {
                 checked.push_stand_in(start, end);
-                tickets.push(Ticket::NONE);
+                notes.push((Ticket::NONE, None));
             }
         }
         counts.push(checked.count());
     }
     converter.converted.shrink();
     let pages = pages.filter(|_| checked.count() > 0)?;
-    Some((Records { checked, tickets, counts, pages }, converter.converted))
+    Some((Records { checked, notes, counts, pages }, converter.converted))
 }
 
 impl Converter<'_> {
+    #[inline(always)]
     fn add(&mut self, xid: SourceXid, file: File, edit: Edit, tids: Tids) -> Result<(), Malformed> {
         let (guess, no_chunks) = (self.guesses.get(file), Chunks::default());
         each_change(edit, tids, |kind, tids, old, new| {

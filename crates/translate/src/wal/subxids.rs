@@ -78,6 +78,9 @@ impl Subxids {
     }
 
     pub fn are_all_among(&self, others: &Subxids) -> Result<bool> {
+        if self.recent.is_empty() && self.blocks.is_empty() {
+            return Ok(true);
+        }
         let (mut are_all, mut recent) = (true, others.recent.clone());
         recent.sort_unstable();
         self.each_piece(|ids| {
