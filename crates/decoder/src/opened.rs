@@ -10,7 +10,8 @@ const OWN_FRAME_BYTES_MIN: u64 = 64 << 10;
 pub struct OpenedFrame {
     pub records: Vec<Located>,
     pub(crate) end: Lsn,
-    pub(crate) payload_bytes: usize,
+    /// What the records take in a frame.
+    pub payload_bytes: usize,
     /// The commit log's frame of the same positions, compressed.
     pub(crate) commits: Option<Frame>,
 }
