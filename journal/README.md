@@ -286,6 +286,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
 - [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
 - [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
+- [560](560-packers-and-cheaper-rows.md) Packers, rows with no `Value`, and a commit that reuses its memory
+- [561](561-workers-on-slices.md) Workers on slices of the WAL
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
