@@ -36,6 +36,8 @@ pub struct Context {
     pub stored_literals: Option<Arc<dyn Any + Send + Sync>>,
     /// While a write's subquery is described, the columns around it. It cannot use them, but they hide tables' rows.
     pub outer_columns: Vec<String>,
+    /// The snapshot is being taken ahead of the statement's values, so none of its partitions can be pruned yet.
+    pub needs_all_partitions: bool,
 }
 
 impl Context {
@@ -53,6 +55,7 @@ impl Context {
             labels: None,
             stored_literals: None,
             outer_columns: Vec::new(),
+            needs_all_partitions: false,
         }
     }
 

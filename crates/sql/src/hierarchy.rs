@@ -62,8 +62,13 @@ fn compares_as_bytes(part: &KeyPart, ty: Type, strategy: Strategy, locale: &Loca
 
 /// The definition of one of `parent`'s descendants. Fails unless the view has its rows.
 pub fn descendant(parent: &Table, name: &str, view: &dyn View) -> SqlResult<Arc<Table>> {
-    let table = view.table(name)?.ok_or_else(|| incomplete(parent, name, "is not replicated"))?;
+    let table = defined_descendant(parent, name, view)?;
     view.check_available(&table).map(|()| table)
+}
+
+/// The same for one that may be pruned, and whose rows the view may lack.
+pub fn defined_descendant(parent: &Table, name: &str, view: &dyn View) -> SqlResult<Arc<Table>> {
+    view.table(name)?.ok_or_else(|| incomplete(parent, name, "is not replicated"))
 }
 
 /// For each of `parent`'s columns, its place among those of a descendant.

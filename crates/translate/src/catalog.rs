@@ -123,6 +123,10 @@ pub struct Replicated {
     /// A file of its key's index that is taken for [broken](crate::broken_keys).
     #[serde(default)]
     pub distrusted_key_file: Option<u32>,
+    /// It may have got its key beside open writers, as when an index is made valid again. Their updates
+    /// then name no old key, and so must not be streamed.
+    #[serde(default)]
+    pub copy_awaits_all_writers: bool,
 }
 
 /// What the replicas hold of a table.
@@ -217,6 +221,7 @@ impl Replicated {
             key_orders: Vec::new(),
             miscounted_key_file: None,
             distrusted_key_file: None,
+            copy_awaits_all_writers: false,
         }
     }
 

@@ -268,6 +268,11 @@ impl TableSchema {
             || doubted(self).is_some() && self.key_history.index != later.key_history.index
     }
 
+    /// Whether a later schema has a key that this one lacks.
+    pub fn gains_key_in(&self, later: &TableSchema) -> bool {
+        !later.key.is_empty() && later.key != self.key
+    }
+
     pub fn stays_published_until(&self, later: &TableSchema) -> bool {
         self.memberships.iter().any(|membership| later.memberships.contains(membership))
     }

@@ -34,7 +34,7 @@ use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Pla
 use super::changing_rights::ChangingRights;
 use super::copies::{Counts, Filling, Lack, RangedCopy};
 use super::pgoutput::{Oid, SourceXid};
-use super::schema::{ColumnNumber, MISSING_BYTES_MAX, Obstacle, TableSchema};
+use super::schema::{ColumnNumber, FileId, MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::Sequencer;
 use super::snapshot::CopySnapshot;
 use super::transaction::Transaction;
@@ -49,6 +49,10 @@ pub struct Tables {
     /// Those that have one snapshot.
     copies: FxHashMap<Oid, TableCopy>,
     pub counts: Counts,
+    /// The files that this session has seen created, and into which no commit has put a row, with their tables' ids.
+    pub(super) empty_files: FxHashMap<FileId, TableId>,
+    /// The tables that the committing transaction has given a key, under a lock that kept writers out.
+    pub(super) keyed_under_lock: FxHashSet<Oid>,
     /// The tables whose next copies must have one snapshot, because ranges have failed.
     unfit_for_ranges: FxHashSet<Oid>,
     /// The ids that these tables' next copies will fill.
@@ -83,6 +87,8 @@ impl Default for Tables {
         Tables {
             copies,
             counts: Counts::default(),
+            empty_files: FxHashMap::default(),
+            keyed_under_lock: FxHashSet::default(),
             unfit_for_ranges: FxHashSet::default(),
             coming_copies,
             unwritten,
@@ -179,6 +185,7 @@ impl Tables {
         self.coming_copies.remove(&oid);
         let table = table_mut(log, oid);
         let are_ranges_void = table.ranged_copy().is_some() && table.schema.file != schema.file;
+        table.copy_awaits_all_writers |= !self.keyed_under_lock.remove(&oid) && table.schema.gains_key_in(&schema);
         let doubt = match rows {
             RowsAfter::Kept => adopt(table, schema, are_ranges_void.then(|| "it was rewritten during a copy".into())),
             RowsAfter::Unknown(reason) => adopt(table, schema, Some(reason)),
@@ -198,6 +205,7 @@ impl Tables {
         self.published_from_birth.remove(&oid);
         let table = table_mut(log, oid);
         (table.id, table.rows, table.missing) = (new_rows.id, Rows::Current, missing);
+        table.copy_awaits_all_writers = false;
         self.has_news |= std::mem::take(&mut table.tries_among_all) > 0;
         Ok(())
     }
@@ -386,6 +394,25 @@ impl Tables {
         }
     }
 
+    /// The same for the physical WAL. If the table awaits a copy, that begins here, in ranges, so
+    /// that it gets all of the writer's rows and need not wait for its end.
+    #[inline]
+    pub(super) fn note_writer_in_wal(&mut self, log: &mut Sequencer, oid: Oid, writer: &mut Transaction) {
+        if writer.written.contains(&oid) {
+            return;
+        }
+        let table = log
+            .catalog()
+            .tables
+            .get(&oid)
+            .filter(|it| matches!(it.rows, Rows::Stale(_)) && !it.copy_awaits_all_writers);
+        if table.is_some_and(|table| self.awaits_copy(log, table) && self.may_copy_in_ranges(table)) {
+            self.begin_ranges(log, oid);
+            self.has_news = true;
+        }
+        self.note_writer(log, oid, writer);
+    }
+
     /// The table and the id that this transaction's rows go to, unless they are left out.
     #[inline]
     pub(super) fn route<'a>(
@@ -551,9 +578,9 @@ impl Tables {
         has_key && table.transition.is_none() && !is_unfit
     }
 
-    /// Gives the table a new id, to which all its changes go from now on. The stream must have passed
-    /// the ends of those who were writing it when it came to need a copy. Nothing may be read until
-    /// those who are writing it now have ended too.
+    /// Gives the table a new id, to which all its changes go from now on. With `pgoutput`, the stream must have
+    /// passed the ends of those who were writing it when it came to need a copy. Nothing may be read
+    /// until those have ended too whose rows have been left out so far.
     pub fn begin_ranges(&mut self, log: &mut Sequencer, oid: Oid) {
         self.coming_copies.remove(&oid);
         self.published_from_birth.remove(&oid);
@@ -594,7 +621,7 @@ impl Tables {
         self.unfit_for_ranges.remove(&oid);
         let table = table_mut(log, oid);
         assert!(table.filling.take().is_some(), "only a copy that is under way is finished");
-        table.rows = Rows::Current;
+        (table.rows, table.copy_awaits_all_writers) = (Rows::Current, false);
         if std::mem::take(&mut table.tries_among_all) == 0 {
             info!("table {} has been copied", table.schema.name());
         }

@@ -1,9 +1,12 @@
 //! Who is writing a table. `ALTER PUBLICATION` does not wait for writers, and the rows that they wrote before it are
 //! never sent. So a table's copy begins only once all have ended who were writing it when it came to need one.
+//!
+//! The physical WAL has every row. There a copy [excuses](Writers::excuse) each writer whose rows the stream has yet to
+//! bring, which is as good as one that begins later.
 
 use std::collections::BTreeMap;
 
-use freshet_translate::pgoutput::Oid;
+use freshet_translate::pgoutput::{Oid, SourceXid};
 use serde::Deserialize;
 
 use super::reader::{LOCK_NOT_AVAILABLE, QUERY_CANCELED};
@@ -12,8 +15,7 @@ use crate::connection::{Connection, array, from_json, in_time};
 
 #[derive(Debug, Deserialize)]
 pub(crate) struct Writers {
-    /// The virtual ids of those that hold a lock for writing, with their processes. A prepared transaction has none.
-    holders: Vec<(String, Option<u32>)>,
+    holders: Vec<Holder>,
     /// A standby does not see its primary's locks, so there all transactions count that come before this one.
     on_standby: Option<u64>,
     /// The oldest transaction that is running. A prepared one outlasts a standby's promotion.
@@ -22,18 +24,36 @@ pub(crate) struct Writers {
     pub bytes: u64,
 }
 
+/// A transaction that holds a lock for writing.
+#[derive(Debug, Deserialize)]
+struct Holder {
+    virtual_id: String,
+    /// A prepared transaction has none.
+    process: Option<u32>,
+    /// Its own and its open savepoints'. Empty if it has yet to write, or keeps readers out too.
+    xids: Vec<SourceXid>,
+}
+
 impl Writers {
     /// Leaves out tables that are gone, and all tables if one is locked just as its size is taken.
     pub async fn of(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<BTreeMap<Oid, Writers>> {
         let query = format!(
             "SET LOCAL lock_timeout = '10ms';
-             WITH locks AS MATERIALIZED (
-                 SELECT relation, virtualtransaction, pid, mode, granted FROM pg_locks
+             WITH every AS MATERIALIZED (SELECT * FROM pg_locks), locks AS MATERIALIZED (
+                 SELECT relation, virtualtransaction, pid, mode, granted FROM every
                  WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IS NOT NULL
                      AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-             ), held AS MATERIALIZED (SELECT * FROM locks WHERE granted AND NOT pg_is_in_recovery())
+             ), held AS MATERIALIZED (
+                 SELECT relation, json_build_array(virtualtransaction, pid,
+                     coalesce(CASE WHEN mode = 'RowExclusiveLock' THEN xids END, '{{}}')) AS holder
+                 FROM locks LEFT JOIN (
+                     SELECT virtualtransaction, array_agg(transactionid::text::int8) AS xids FROM every
+                     WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' GROUP BY 1
+                 ) AS ids USING (virtualtransaction)
+                 WHERE granted AND NOT pg_is_in_recovery()
+             )
              SELECT coalesce(json_object_agg(oid, json_build_object(
-                 'holders', ARRAY(SELECT json_build_array(virtualtransaction, pid) FROM held WHERE relation = oid),
+                 'holders', ARRAY(SELECT holder FROM held WHERE relation = oid),
                  'on_standby', CASE WHEN pg_is_in_recovery() THEN
                      pg_snapshot_xmax(now)::text::int8 + age(pg_snapshot_xmax(now)::xid)
                  END,
@@ -60,6 +80,11 @@ impl Writers {
         }
     }
 
+    /// Leaves out each holder that has written, unless `is_awaited` holds for one of its ids.
+    pub fn excuse(&mut self, mut is_awaited: impl FnMut(SourceXid) -> bool) {
+        self.holders.retain(|holder| holder.xids.is_empty() || holder.xids.iter().any(|&xid| is_awaited(xid)));
+    }
+
     pub fn have_ended(&self, now: &Writers) -> bool {
         let has_passed = self.on_standby.is_none_or(|next| now.oldest >= next);
         has_passed && self.first_remaining(now).is_none()
@@ -68,16 +93,17 @@ impl Writers {
     /// Names one of them that is still there `now`.
     pub fn describe(&self, now: &Writers) -> String {
         match self.first_remaining(now) {
-            Some((_, Some(process))) => format!("the open transaction of process {process}"),
-            Some((_, None)) => "a transaction in pg_prepared_xacts".into(),
+            Some(Holder { process: Some(process), .. }) => format!("the open transaction of process {process}"),
+            Some(_) => "a transaction in pg_prepared_xacts".into(),
             None => "the open transactions of the source's primary".into(),
         }
     }
 
-    fn first_remaining<'a>(&self, now: &'a Writers) -> Option<&'a (String, Option<u32>)> {
+    fn first_remaining<'a>(&self, now: &'a Writers) -> Option<&'a Holder> {
         // On 14.0, `MarkAsPreparingGuts` gives a transaction a new id of this form, so it may be any of ours.
         let is_renamed = |id: &str| id.starts_with("-1/");
-        now.holders.iter().find(|(id, _)| self.holders.iter().any(|(awaited, _)| awaited == id || is_renamed(id)))
+        let is_ours = |id: &str| self.holders.iter().any(|awaited| awaited.virtual_id == id || is_renamed(id));
+        now.holders.iter().find(|holder| is_ours(&holder.virtual_id))
     }
 }
 
@@ -87,7 +113,8 @@ mod tests {
 
     #[test]
     fn a_writer_is_still_awaited_if_preparing_has_changed_its_id() {
-        let held_by = |id: &str| Writers { holders: vec![(id.into(), None)], on_standby: None, oldest: 0, bytes: 0 };
+        let holder = |id: &str| Holder { virtual_id: id.into(), process: None, xids: Vec::new() };
+        let held_by = |id: &str| Writers { holders: vec![holder(id)], on_standby: None, oldest: 0, bytes: 0 };
         let have_ended = ["3/7", "-1/740", "4/2"].map(|later| held_by("3/7").have_ended(&held_by(later)));
         assert_eq!(have_ended, [false, false, true]);
     }

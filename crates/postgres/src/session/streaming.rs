@@ -103,7 +103,9 @@ impl Translation<'_> {
             for (oid, rows) in std::mem::take(&mut *mailbox.unpublished.lock()) {
                 translator.tables.note_unpublished(&mut translator.log, oid, rows);
             }
-            copies.tend(translator, &mut outlet.sql).await?;
+            let asked = &mut feed;
+            let mut is_awaited = move |translator: &_, table, writer| asked.may_have_missed(table, writer, translator);
+            copies.tend(translator, &mut outlet.sql, &mut is_awaited).await?;
             if let Some(phase) = meter.read(copies, translator) {
                 *session.status.phase.lock() = phase;
             }

@@ -144,7 +144,7 @@ impl Binder<'_> {
         let provider: Arc<dyn TableProvider> = if is_only || table.children.is_empty() {
             Arc::new(stored)
         } else {
-            Arc::new(Hierarchy::of(stored, &self.context.locale)?)
+            Arc::new(Hierarchy::of(stored, self.context)?)
         };
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();

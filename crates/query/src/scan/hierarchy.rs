@@ -21,16 +21,17 @@ use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, Sched
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use freshet_sql::hierarchy::{column_places, descendant, keyed_by_partition};
+use freshet_sql::hierarchy::{column_places, defined_descendant, keyed_by_partition};
+use freshet_sql::statement::Context;
 use freshet_types::partitions::Chosen;
-use freshet_types::{SqlResult, Table};
-use freshet_value::locale::Locale;
+use freshet_types::{SqlResult, Table, TableState};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::StoredTable;
 use super::ranges::key_ranges;
 use super::table::{TableScan, guess_statistics};
 use crate::columns::under_schema;
+use crate::error::external;
 
 #[derive(Debug)]
 pub struct Hierarchy {
@@ -50,8 +51,9 @@ struct Member {
 }
 
 impl Hierarchy {
-    /// Fails unless the view has the rows of every descendant.
-    pub fn of(parent: StoredTable, locale: &Locale) -> SqlResult<Hierarchy> {
+    /// A descendant whose rows the view lacks fails only a scan that does not prune it, unless the
+    /// statement [needs all](Context::needs_all_partitions).
+    pub fn of(parent: StoredTable, context: &Context) -> SqlResult<Hierarchy> {
         let StoredTable { view, table: parent } = parent;
         let (mut members, mut seen) = (Vec::new(), BTreeSet::from([parent.name.clone()]));
         let mut tables = vec![parent.clone()];
@@ -61,9 +63,14 @@ impl Hierarchy {
                 children.iter_mut().zip(&table.children).filter(|(_, name)| seen.insert((*name).clone()))
             {
                 *child = Some(tables.len());
-                tables.push(descendant(&parent, name, &*view)?);
+                tables.push(defined_descendant(&parent, name, &*view)?);
             }
-            let (places, keyed) = (column_places(&parent, &table)?, keyed_by_partition(&table, locale));
+            let (places, keyed) = (column_places(&parent, &table), keyed_by_partition(&table, &context.locale));
+            // One that is being altered may differ from its parent, in its columns or in its bounds.
+            if context.needs_all_partitions || places.is_err() || table.state == TableState::Altering {
+                view.check_available(&table)?;
+            }
+            let places = places?;
             members.push(Member { stored: StoredTable { view: view.clone(), table }, places, children, keyed });
         }
         Ok(Hierarchy { members })
@@ -117,6 +124,7 @@ impl TableProvider for Hierarchy {
         let projection = projection.map_or_else(|| self.members[0].places.clone(), <[_]>::to_vec);
         let mut scans = Vec::new();
         for Member { stored, places, .. } in self.pruned(filters) {
+            stored.view.check_available(&stored.table).map_err(external)?;
             let projection = projection.iter().map(|&index| places[index]).collect();
             scans.push(Arc::new(stored.plan_scan(session, projection, filters, limit)?));
         }

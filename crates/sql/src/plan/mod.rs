@@ -208,7 +208,7 @@ impl Plan {
 
     /// Leaves the transaction with a snapshot in which the query's tables can be read. Any other error is left to the query.
     pub async fn await_tables(&self, txn: &mut dyn Transaction, context: &Context) -> SqlResult<()> {
-        let mut wait = TableWait::default();
+        let (mut wait, context) = (TableWait::default(), &Context { needs_all_partitions: true, ..context.clone() });
         loop {
             let mut execution = Execution::new(txn, context);
             let bound = async {

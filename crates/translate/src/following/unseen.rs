@@ -48,6 +48,11 @@ impl Unseen {
         }
     }
 
+    /// Whether this transaction is among them.
+    pub fn has(&self, xid: SourceXid) -> bool {
+        self.commits.iter().any(|commit| commit.xid == xid)
+    }
+
     pub fn are_seen_by(&self, snapshot: &CopySnapshot) -> bool {
         self.commits.iter().all(|it| snapshot.sees(it.xid, it.start..=it.start) == Some(true))
     }

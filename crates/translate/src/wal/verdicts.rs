@@ -4,6 +4,7 @@
 //! |---|---|
 //! | was created by the transaction, and all its rows were logged | [follow](RowsAfter::Follow) under the file's id |
 //! | is the one that it had, or continues that by whole pages | are [kept](RowsAfter::Kept) |
+//! | is the one that it had, does not fit, and has never had a row | follow too, as if it were new |
 //! | is any other, or rows were sent under a schema that does not fit the last | are copied |
 //!
 //! Rows that are still buffered are then read with the table's last schema. So a small transaction
@@ -20,7 +21,7 @@ use super::open::Open;
 use crate::catalog::{Alterations, Replicated, Rows};
 use crate::pgoutput::{Oid, SourceXid};
 use crate::polling::proof::doubt_of_values;
-use crate::schema::{Attribute, TableSchema};
+use crate::schema::{Attribute, FileId, TableSchema};
 use crate::tables::table_mut;
 use crate::types::enum_of;
 use crate::{NewRows, Object, RowsAfter, Sequencer, Tables};
@@ -32,7 +33,7 @@ pub(super) fn judge(
     files: &mut NewFiles,
     objects: &mut [Object],
     log: &mut Sequencer,
-    tables: &Tables,
+    tables: &mut Tables,
 ) {
     let mut former_files = FxHashSet::default();
     for object in objects {
@@ -41,30 +42,60 @@ pub(super) fn judge(
             Object::DroppedTable(oid) => *oid,
             _ => continue,
         };
-        former_files.extend(log.catalog().tables.get(&oid).and_then(|table| table.schema.place()));
+        let before = log.catalog().tables.get(&oid).and_then(|it| Some((it.schema.place()?, it)));
+        former_files.extend(before.map(|(file, _)| file));
+        let empty_as = before.and_then(|(file, table)| {
+            tables.empty_files.remove(&file).filter(|&id| id == table.id && table.rows == Rows::Current)
+        });
         if let Object::Table { schema, rows: rows @ RowsAfter::Kept } = object
             && schema.file.is_some()
         {
+            let is_key_new = before.is_some_and(|(_, table)| table.schema.gains_key_in(schema));
+            let is_under_lock = is_key_new && has_locked_for_key(files, &log.catalog().tables[&oid].schema, schema);
+            tables.keyed_under_lock.extend(is_under_lock.then_some(oid));
+            let empty_as = empty_as.filter(|_| is_under_lock || !is_key_new);
             // Only clones' columns are unpacked, since a change may be of every table.
-            let verdict = verdict((xid, commit_start), files, &schema.clone(), log, tables);
+            let verdict = verdict((xid, commit_start), files, &schema.clone(), empty_as.is_some(), log, tables);
             *rows = verdict.unwrap_or_else(RowsAfter::Unknown);
+            let empty_as = match rows {
+                RowsAfter::Kept => empty_as,
+                RowsAfter::Follow(new_rows) => Some(new_rows.id),
+                RowsAfter::Unknown(_) => None,
+            };
+            let is_empty = |&file: &FileId| files.descent(oid, file, log).is_some_and(|it| it.writings.is_empty());
+            tables.empty_files.extend(schema.place().filter(is_empty).zip(empty_as));
         }
     }
     files.drop_unclaimed(&former_files);
+}
+
+/// Whether the transaction has built the index of the table's new key, or has written the table's
+/// own row of `pg_class`, as `REPLICA IDENTITY` does. Neither runs beside a writer.
+fn has_locked_for_key(files: &NewFiles, before: &TableSchema, after: &TableSchema) -> bool {
+    let index_file = after.place().zip(after.key_history.file).map(|((tablespace, _), file)| (tablespace, file));
+    before.altered_by != after.altered_by || index_file.is_some_and(|file| files.has_created(file))
 }
 
 fn verdict(
     (xid, commit_start): (SourceXid, Lsn),
     files: &mut NewFiles,
     after: &TableSchema,
+    was_empty: bool,
     log: &mut Sequencer,
     tables: &Tables,
 ) -> Result<RowsAfter, String> {
     let before = log.catalog().tables.get(&after.oid).map(|table| table.schema.clone());
     let descent = after.place().and_then(|file| files.descent(after.oid, file, log));
-    let descent = descent.ok_or(if before.is_some() { "it has been truncated or rewritten" } else { "it is new" })?;
+    let mut descent =
+        descent.ok_or(if before.is_some() { "it has been truncated or rewritten" } else { "it is new" })?;
     if !after.can_stream() {
         return Err("it has been set aside".into());
+    }
+    if let Some((before, file)) = before.as_ref().zip(after.place()).filter(|_| was_empty && !descent.is_moved)
+        && descent.contents == Contents::Committed
+        && check_fit(before, after, false).is_err()
+    {
+        descent.contents = Contents::Logged { file, since: None };
     }
     if let Some(before) = before.filter(|_| descent.contents == Contents::Committed) {
         check_fit(&before, after, descent.is_moved)?;

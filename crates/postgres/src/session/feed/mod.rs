@@ -15,6 +15,8 @@ use std::convert::Infallible;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_translate::Translator;
+use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_types::Lsn;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
@@ -36,6 +38,11 @@ pub(super) trait Feed: Send {
     /// Waits for input from elsewhere than the slot's sender. Loses nothing if it is cancelled.
     async fn await_input(&mut self) -> Result<()> {
         std::future::pending().await
+    }
+
+    /// Whether a transaction that is writing the table may have rows which the stream will not bring to its copy.
+    fn may_have_missed(&self, _table: Oid, _writer: SourceXid, _translator: &Translator) -> bool {
+        true
     }
 
     /// Notes that the stream has every commit from before this moment.

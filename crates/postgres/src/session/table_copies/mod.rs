@@ -2,7 +2,7 @@
 //! slot, so it waits for no job on any other table.
 //!
 //! ```text
-//! a table   needs a copy → its writers of that moment end → pieces → whole
+//! a table   needs a copy → the writers that the stream has missed end → pieces → whole
 //! a piece   snapshot → rows are read → marked → the stream passes the mark → kept
 //! ```
 //!
@@ -24,7 +24,7 @@ use freshet_translate::copies::Extent;
 use freshet_translate::pgoutput::Oid;
 use pace::Pace;
 use piece::{Member, Piece, Reading};
-use queue::Queue;
+use queue::{IsAwaited, Queue};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Result;
@@ -171,9 +171,14 @@ impl<'a> TableCopies<'a> {
     }
 
     /// Keeps the pieces that the stream has passed, and starts those that can start.
-    pub async fn tend(&mut self, translator: &mut Translator, sql: &mut Connection) -> Result<()> {
+    pub async fn tend(
+        &mut self,
+        translator: &mut Translator,
+        sql: &mut Connection,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<()> {
         self.keep_pieces(translator);
-        self.has_news |= self.queue.tend(translator, sql, &self.site.source).await?;
+        self.has_news |= self.queue.tend(translator, sql, &self.site.source, is_awaited).await?;
         if std::mem::take(&mut self.has_news) {
             self.start_pieces(translator).await;
             translator.log.try_to_finish_copy_of_all();

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_net::status::CopyProgress;
-use freshet_translate::pgoutput::Oid;
+use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::{Catalog, Replicated, Sequencer, Translator};
 use freshet_types::{Lsn, TableId};
 use tokio::time::Instant;
@@ -22,6 +22,9 @@ const PAUSE_MIN: Duration = Duration::from_millis(5);
 pub(super) const PAUSE_MAX: Duration = Duration::from_millis(500);
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 const TABLES_ASKED_MAX: usize = 4000;
+
+/// Tells whether the copy of a table must wait for a transaction that is writing it.
+pub(crate) type IsAwaited<'a> = &'a mut (dyn FnMut(&Translator, Oid, SourceXid) -> bool + Send);
 
 pub(super) struct Queue {
     tables: BTreeMap<Oid, Queued>,
@@ -83,7 +86,13 @@ impl Queue {
 
     /// Takes in the tables that have come to need a copy, and asks after the writers if it is time.
     /// Returns whether it has done either.
-    pub async fn tend(&mut self, translator: &mut Translator, sql: &mut Connection, source: &Source) -> Result<bool> {
+    pub async fn tend(
+        &mut self,
+        translator: &mut Translator,
+        sql: &mut Connection,
+        source: &Source,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<bool> {
         let (has_news, Translator { log, tables, .. }) = (translator.tables.take_news(), &*translator);
         if !has_news && self.next_look.is_none_or(|due| Instant::now() < due) {
             return Ok(false);
@@ -96,7 +105,7 @@ impl Queue {
                 self.tables.insert(table.schema.oid, known.unwrap_or_else(|| Queued::new(Since::of(table), 0)));
             }
         }
-        self.ask(log.catalog(), sql, source).await?;
+        self.ask(translator, sql, source, is_awaited).await?;
         let queued_bytes = self.tables.values().map(|table| table.bytes).sum();
         self.most_bytes = if self.tables.is_empty() { 0 } else { self.most_bytes.max(queued_bytes) };
         self.not_before.retain(|_, due| *due > now);
@@ -112,7 +121,14 @@ impl Queue {
         self.tables.iter().filter(|(_, table)| !matches!(table.wait, Wait::Over(_)))
     }
 
-    async fn ask(&mut self, catalog: &Catalog, sql: &mut Connection, source: &Source) -> Result<()> {
+    async fn ask(
+        &mut self,
+        translator: &Translator,
+        sql: &mut Connection,
+        source: &Source,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<()> {
+        let catalog = translator.log.catalog();
         let mut asked = Vec::from_iter(self.waiting().map(|(&oid, table)| (table.asked_at, oid)));
         self.awaited = None;
         if asked.is_empty() {
@@ -125,7 +141,8 @@ impl Queue {
         for (_, oid) in asked {
             let table = self.tables.get_mut(&oid).expect("it was asked about");
             table.asked_at = Some(now);
-            let Some(writers) = found.remove(&oid) else { continue };
+            let Some(mut writers) = found.remove(&oid) else { continue };
+            writers.excuse(|xid| is_awaited(translator, oid, xid));
             table.bytes = writers.bytes;
             // An earlier session has waited for the writers of a table that it measured.
             let is_measured = catalog.tables.get(&oid).and_then(|table| table.ranged_copy()?.measure()).is_some();

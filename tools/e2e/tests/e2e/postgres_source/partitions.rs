@@ -168,3 +168,25 @@ async fn partitions_that_are_published_via_their_root_are_set_aside_and_return_w
     trio.decoder.resume();
     trio.assert_returns("voyages").await;
 }
+
+#[tokio::test]
+async fn a_query_that_prunes_a_partition_does_not_wait_for_its_copy() {
+    let trio = Trio::start(VOYAGES).await;
+    trio.assert_returns("voyages").await;
+    let writer = trio.begin("LOCK day1 IN ROW EXCLUSIVE MODE").await;
+    output_of(freshet().args(["source", "recopy", "day1", &trio.decoder.http_address]));
+    trio.replica.wait_until("lacks it", |status| !status.tables.not_streaming.is_empty()).await;
+
+    let (replica, report) = (trio.replica.connect().await, "SELECT sum(miles) FROM voyages");
+    let pruning = format!("{report} WHERE day = 2 GROUP BY CUBE (day)");
+    assert_mentions(&sql(&replica, &format!("EXPLAIN {pruning}")).await.concat(), &["HierarchyScan"]);
+    assert_eq!(sql(&replica, &pruning).await, ["625", "625"]);
+    assert_eq!(replica.query(&pruning, &[]).await.unwrap().len(), 2);
+    assert_eq!(sql(&replica, "SELECT miles FROM voyages WHERE day = 2 AND id = 1").await, ["1"]);
+    let whole = format!("{report} GROUP BY CUBE (day) ORDER BY 1");
+    let timed_out = replica.simple_query(&format!("SET statement_timeout = '100ms'; {whole}")).await.unwrap_err();
+    assert_eq!(timed_out.code(), Some(&SqlState::QUERY_CANCELED), "it waits");
+
+    sql(&writer, "COMMIT").await;
+    trio.assert_returns("voyages").await;
+}

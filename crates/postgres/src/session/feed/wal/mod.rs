@@ -16,6 +16,7 @@ use checkpointer::Checkpointer;
 use flood::FloodWatch;
 use freshet_env::{Priority, Task};
 use freshet_translate::following::Feeder;
+use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::{Awaited, Resumed, ResumingJobs, Translator, WalFormat, WalLane, WalNeed, WalReader};
 use freshet_types::{Lsn, SourcePosition};
 use futures::future::{BoxFuture, OptionFuture};
@@ -175,6 +176,10 @@ impl Feed for WalFeed {
 
     async fn await_input(&mut self) -> Result<()> {
         self.await_backlog().await
+    }
+
+    fn may_have_missed(&self, table: Oid, writer: SourceXid, translator: &Translator) -> bool {
+        self.reader.may_have_missed(table, writer, translator)
     }
 
     fn note_current(&mut self, at: Instant) {

@@ -10,6 +10,7 @@ mod long_values;
 mod new_files;
 mod no_identity;
 mod opaque;
+mod open_writers;
 mod records;
 mod replay;
 mod restarts;

@@ -6,7 +6,11 @@ SELECT json_build_object(
     'in_sessions', ARRAY(SELECT backend_xid::text::int8 FROM pg_stat_activity WHERE backend_xid IS NOT NULL),
     'aborted', ARRAY(SELECT id FROM generate_series(3, $NEXT_XID - 1) AS id WHERE pg_xact_status(id::text::xid8) = 'aborted'),
     'writers', ARRAY(
-        SELECT json_build_array(relation::int8, virtualtransaction) FROM pg_locks
+        SELECT json_build_array(relation::int8, virtualtransaction, ARRAY(
+            SELECT transactionid::text::int8 FROM pg_locks AS ids
+            WHERE ids.virtualtransaction = held.virtualtransaction AND ids.locktype = 'transactionid'
+                AND ids.mode = 'ExclusiveLock' AND held.mode = 'RowExclusiveLock'
+        )) FROM pg_locks AS held
         WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IS NOT NULL
     ),
     'tables', ARRAY(

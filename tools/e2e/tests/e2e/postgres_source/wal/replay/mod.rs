@@ -6,7 +6,7 @@
 //! and without. After each frame, every table that a
 //! [model of a replica](replica) would answer for must have the rows that the source had at that position.
 //!
-//! It cannot see the decoder's sockets and files, copies in ranges, standbys or restores.
+//! It cannot see the decoder's sockets and files, a copy of several ranges, standbys or restores.
 //! `REPLAY_SEEDS=100` generates more migrations.
 
 mod copier;
@@ -97,6 +97,34 @@ async fn jobs_that_the_slot_outruns() {
          b: COMMIT PREPARED 'b'";
     let coverage = restart_everywhere_under_a_cap(&Recording::of(&mut source().await, TABLES, story).await);
     assert!(coverage.outrun_and_resumed > 0 && coverage.outrun_and_lost > 0);
+}
+
+#[tokio::test]
+async fn writers_that_are_open_throughout_a_copy() {
+    replay(
+        "c: ALTER TABLE placed ADD PRIMARY KEY (id); ALTER TABLE counted DROP note
+         a: BEGIN; UPDATE placed SET id = -id WHERE id = 1; CALL load('placed', 10)
+         b: BEGIN; DELETE FROM counted WHERE id = 1
+         c: DELETE FROM placed WHERE id = 2
+         a: SAVEPOINT s; DELETE FROM placed WHERE id = 3; CALL load('placed', 20)
+         c: INSERT INTO counted VALUES (3, 0)
+         a: ROLLBACK TO s
+         b: COMMIT
+         a: COMMIT",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn first_keys_of_tables_that_are_empty_or_only_seem_so() {
+    replay(
+        "a: CREATE TABLE one (LIKE keyed); CREATE TABLE two (LIKE keyed); CREATE TABLE three (LIKE keyed)
+         a: ALTER TABLE one ADD PRIMARY KEY (id); CALL load('one', 10)
+         a: CALL load('two', 10); ALTER TABLE two ADD PRIMARY KEY (id)
+         a: INSERT INTO three VALUES (1)
+         a: ALTER TABLE three ADD PRIMARY KEY (id)",
+    )
+    .await;
 }
 
 #[tokio::test]

@@ -57,8 +57,8 @@ pub struct Activity {
     /// The transactions that are open, and not prepared.
     pub in_sessions: Vec<SourceXid>,
     pub aborted: Vec<SourceXid>,
-    /// Each lock for writing: its table, and the virtual id of its holder.
-    pub writers: Vec<(Oid, String)>,
+    /// Each lock for writing: its table, the virtual id of its holder, and unless it keeps readers out, that one's ids.
+    pub writers: Vec<(Oid, String, Vec<SourceXid>)>,
     /// Each table's name, and whether it is locked against readers.
     tables: Vec<(String, bool)>,
     catalog_digest: i64,

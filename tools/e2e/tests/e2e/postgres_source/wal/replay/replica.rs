@@ -156,7 +156,9 @@ impl Replica {
                 Op::Decrement => (old, count - 1),
                 Op::Partial | Op::Moved => {
                     let partial = PartialRow::decode(*op, row).unwrap();
-                    (fill_in(&partial, &folded[partial.old_key.unwrap_or(key)].0), 1)
+                    // A range lacks the row if that has gone since. An empty one does not decode, should it show.
+                    let base = folded.get(partial.old_key.unwrap_or(key)).filter(|(base, _)| !base.is_empty());
+                    (base.map_or_else(Bytes::new, |(base, _)| fill_in(&partial, base)), 1)
                 }
                 Op::Lock | Op::Total => panic!("no decoder sends {op:?}"),
             };

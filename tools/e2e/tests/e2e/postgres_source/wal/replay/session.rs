@@ -249,7 +249,10 @@ impl<'a> Session<'a> {
         self.copier.keep(&mut self.translator);
         // A real copy fails if its table is ahead of the stream's schema. One from a checkpoint may be scenes old.
         if !self.outcome.has_restored || self.live_sent >= scene.end {
-            self.copier.start(&mut self.translator, scene, self.poller.moment.number + 1, kept_at);
+            self.copier.start(&mut self.translator, &self.reader, scene, self.poller.moment.number + 1, kept_at);
+        }
+        if self.live_sent >= scene.end {
+            self.copier.read_ranges(&mut self.translator, &self.reader, scene, kept_at);
         }
         self.send();
     }
