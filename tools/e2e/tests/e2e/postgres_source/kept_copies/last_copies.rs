@@ -182,7 +182,7 @@ async fn so_is_a_table_whose_copy_had_ended_just_before_the_crash() {
         let backup = trio.back_up().await;
         trio.run("INSERT INTO orders SELECT g, md5(g::text) FROM generate_series(1, 200000) g").await;
         let reader = trio.catch_up(&trio.replica).await;
-        let writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+        let writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
         output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
         wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
         drop(reader);
@@ -217,7 +217,7 @@ async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
         let backup = trio.back_up().await;
         trio.run(LOST).await;
         trio.assert_returns("orders").await;
-        let writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+        let writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
         output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
         let reader = trio.catch_up(&trio.replica).await;
         wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
