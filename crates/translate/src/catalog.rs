@@ -236,6 +236,11 @@ impl Replicated {
         self.ranged_copy().is_some_and(RangedCopy::is_recount)
     }
 
+    /// Whether it lacks its rows because it is not published.
+    pub(super) fn is_unpublished(&self) -> bool {
+        self.schema.file.is_some() && self.schema.memberships.is_empty()
+    }
+
     /// Whether a clone would take less memory.
     pub(super) fn has_unpacked_columns(&self) -> bool {
         let earlier = self.transition.as_ref().and_then(|transition| transition.from.as_ref());
@@ -250,6 +255,9 @@ impl Replicated {
     pub fn state(&self) -> TableState {
         match (&self.schema.obstacle, &self.rows) {
             _ if self.transition.is_some() => TableState::Altering,
+            (Some(Obstacle { remedy, .. }), _) if self.schema.awaits_identity => TableState::Copying {
+                reason: format!("the decoder has yet to give it a replica identity; should that last, {remedy}"),
+            },
             (Some(Obstacle { reason, remedy }), _) | (None, Rows::Unfit(Obstacle { reason, remedy })) => {
                 TableState::SetAside { reason: reason.clone(), remedy: remedy.clone() }
             }

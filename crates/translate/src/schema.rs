@@ -65,6 +65,9 @@ pub struct TableSchema {
     pub is_materialized_view: bool,
     #[serde(default)]
     pub key_history: KeyHistory,
+    /// Its obstacle is the lack of a replica identity, which the decoder is about to give it.
+    #[serde(default)]
+    pub awaits_identity: bool,
 }
 
 /// What it takes to tell whether a table's unique indexes have been enforced all the time.

@@ -60,7 +60,7 @@ pub struct Tables {
     coming_copies: FxHashMap<Oid, TableId>,
     /// The unfit tables that nobody has written since their last copy began, which would fail again.
     unwritten: FxHashSet<Oid>,
-    /// New partitions that were published through their parent from the start, so that no change has gone unsent.
+    /// New partitions that were published through their parent as they were attached, so that no open writer has gone unsent.
     published_from_birth: FxHashSet<Oid>,
     /// The tables in transition, by their [replaced indexes](replaced_index). `None` until it is next needed.
     replaced_indexes: Option<FxHashMap<Oid, Oid>>,
@@ -230,7 +230,8 @@ impl Tables {
 
     fn begin_change(&mut self, log: &mut Sequencer, objects: Vec<Object>, until: Lsn) {
         self.next_end = self.next_end.min(until);
-        self.note_new_partitions(log, &objects);
+        let attached = newly_attached(log, &objects);
+        self.published_from_birth.extend(attached.iter().filter(|child| !log.catalog().tables.contains_key(child)));
         for object in objects {
             match object {
                 Object::Table { schema, rows } => self.begin_transition(log, schema.oid, Some(*schema), rows, until),
@@ -247,6 +248,13 @@ impl Tables {
             }
             log.put_away_columns();
         }
+        // `ATTACH PARTITION` has waited for the earlier writers of a table that was made before it.
+        let awaits_first_rows = |table: &Replicated| {
+            let has_kept_name = table.held_name() == Some(table.schema.name());
+            table.schema.storage.is_none() && table.rows != Rows::Current && table.filling.is_none() && has_kept_name
+        };
+        let older = attached.into_iter().filter(|child| log.catalog().tables.get(child).is_some_and(awaits_first_rows));
+        self.published_from_birth.extend(older);
     }
 
     /// The stream is at `lsn` in the source's WAL, and every change that may lie before it has been applied.
@@ -281,19 +289,6 @@ impl Tables {
             .map_or_else(|| Overrides::clone(&log.catalog().overrides), |(_, coming)| coming);
         self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..coming }));
         log.overrides_mut().may_lack_tables = true;
-    }
-
-    fn note_new_partitions(&mut self, log: &Sequencer, objects: &[Object]) {
-        let known = &log.catalog().tables;
-        for object in objects {
-            if let Object::Table { schema: parent, .. } = object
-                && parent.file.is_none()
-                && known.get(&parent.oid).is_some_and(|known| known.schema.stays_published_until(parent))
-            {
-                let children = parent.children.iter().map(|&(child, _)| child);
-                self.published_from_birth.extend(children.filter(|child| !known.contains_key(child)));
-            }
-        }
     }
 
     /// Leaves the table the access paths that hold throughout a change. It gets the rest at `until`.
@@ -696,6 +691,22 @@ impl Tables {
     }
 }
 
+/// The partitions that a change gives to parents which have been published all the while.
+fn newly_attached(log: &Sequencer, objects: &[Object]) -> Vec<Oid> {
+    let (tables, mut attached) = (&log.catalog().tables, Vec::new());
+    for object in objects {
+        if let Object::Table { schema: parent, .. } = object
+            && parent.file.is_none()
+            && let Some(known) = tables.get(&parent.oid).filter(|known| known.schema.stays_published_until(parent))
+        {
+            let former = FxHashSet::from_iter(known.schema.children.iter().map(|&(child, _)| child));
+            let children = parent.children.iter().map(|&(child, _)| child);
+            attached.extend(children.filter(|child| !former.contains(child) || !tables.contains_key(child)));
+        }
+    }
+    attached
+}
+
 /// Has the definitions that an earlier release sent go out again, if they lack excluded columns' names.
 fn name_excluded_columns(log: &mut Sequencer) {
     let lacking = log.unsettled_tables().filter(|table| !table.names_excluded_columns);
@@ -770,6 +781,7 @@ pub(super) fn table_mut(log: &mut Sequencer, oid: Oid) -> &mut Replicated {
 pub fn report(table: &Replicated) {
     let name = table.schema.name();
     match (&table.schema.obstacle, &table.rows) {
+        _ if table.schema.awaits_identity => info!("table {name} will be copied, once it has a replica identity"),
         (Some(Obstacle { reason, remedy }), _) | (None, Rows::Unfit(Obstacle { reason, remedy })) => {
             warn!("table {name} is set aside, because {reason}; {remedy}");
         }

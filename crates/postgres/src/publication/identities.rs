@@ -46,13 +46,18 @@ struct Remedy {
 
 type Remedies = BTreeMap<Oid, Remedy>;
 
+/// Whether `--set-replica-identity` would mend the table.
+pub(crate) fn is_mendable(table: &TableSchema) -> bool {
+    table.is_owned && table.obstacle.as_ref().and_then(identity_statement).is_some()
+}
+
 fn remedies<'a>(source: &Source, tables: impl IntoIterator<Item = &'a TableSchema>) -> Remedies {
     let remedy = |table: &TableSchema| {
         let statement = identity_statement(table.obstacle.as_ref()?)?.to_owned();
         let has_unfit_key = table.obstacle.as_ref()?.reason.starts_with(UNFIT_KEY);
         Some((table.oid, Remedy { name: sql_name(table), statement, has_unfit_key }))
     };
-    tables.into_iter().filter(|table| source.sets_replica_identity && table.is_owned).filter_map(remedy).collect()
+    tables.into_iter().filter(|table| source.sets_replica_identity && is_mendable(table)).filter_map(remedy).collect()
 }
 
 /// Tries each of these tables once, before a copy of them all. Returns whether any had to be tried.

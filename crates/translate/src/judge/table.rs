@@ -225,6 +225,7 @@ impl Judging<'_> {
             obstacle: self.obstacle(table),
             storage: (reads_wal && has_rows(class)).then(storage),
             is_materialized_view,
+            awaits_identity: false,
             key_history: match has_rows(class) {
                 true => key_history(self.view, table.key.as_ref(), &table.indexes, &table.lapsed),
                 false => KeyHistory::default(),

@@ -14,7 +14,7 @@ use crate::catalog_change::{CatalogChange, Object, Place, RowsAfter};
 use crate::pgoutput::Oid;
 use crate::schema::TableSchema;
 use crate::transaction::Transaction;
-use crate::{Sequencer, Tables};
+use crate::{Replicated, Sequencer, Tables};
 
 impl Readings {
     /// The stream is about to show something that only some readings cover. Applies each change
@@ -25,10 +25,21 @@ impl Readings {
         }
     }
 
-    /// The stream has a row of this table, so it has come to the change that made the table, if one is queued.
+    /// The stream has a row of this table, so it has come to the change that made or published it, if one is queued.
     pub fn feed_up_to_table(&mut self, log: &mut Sequencer, tables: &mut Tables, oid: Oid) {
-        let first = self.changes.iter().position(|change| change.schemas.contains_key(&oid));
-        if let Some(first) = first.filter(|_| !log.catalog().tables.contains_key(&oid)) {
+        let known = log.catalog().tables.get(&oid);
+        // A table that is being withdrawn from the publication may still have rows from before that.
+        let was_published = |table: &Replicated| {
+            let earlier = table.transition.as_ref().and_then(|transition| transition.from.as_ref());
+            !table.is_unpublished() || earlier.is_some_and(|earlier| !earlier.memberships.is_empty())
+        };
+        let names_it = |change: &SchemaChange| change.schemas.contains_key(&oid);
+        let publishes_it = |change: &SchemaChange| {
+            change.schemas.get(&oid).and_then(Option::as_ref).is_some_and(|it| !it.memberships.is_empty())
+        };
+        let first = self.changes.iter().position(publishes_it);
+        let first = first.or_else(|| self.changes.iter().position(names_it).filter(|_| known.is_none()));
+        if let Some(first) = first.filter(|_| !known.is_some_and(was_published)) {
             self.changes.drain(..=first).for_each(|change| apply(log, tables, change));
             log.commit_catalog();
         }

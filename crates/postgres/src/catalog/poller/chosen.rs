@@ -13,6 +13,8 @@ use freshet_translate::system_catalog::View;
 use freshet_translate::system_catalog::rows::PgClass;
 use tokio::sync::watch;
 
+use crate::publication::identities::is_mendable;
+
 /// Judging this many takes some milliseconds, after which the rest of the session gets its turn.
 const TABLES_AT_ONCE: usize = 256;
 
@@ -26,11 +28,13 @@ pub(super) struct ChosenTables {
     /// The changes that the mailbox has yet to get. They outlast a reading that is cut short.
     pub undelivered: BTreeMap<Oid, Option<TableSchema>>,
     pub undelivered_paths: BTreeMap<Oid, Arc<AccessPaths>>,
+    /// As `--set-replica-identity` says.
+    gives_identities: bool,
 }
 
 impl ChosenTables {
     /// The tables as a stream has them.
-    pub fn of(known: &Catalog) -> ChosenTables {
+    pub fn of(known: &Catalog, gives_identities: bool) -> ChosenTables {
         let kept = known.tables.iter().filter(|(_, table)| table.transition.as_ref().is_none_or(|it| !it.is_drop));
         let paths = known.tables.iter().map(|(&oid, table)| (oid, table.access_paths.clone()));
         ChosenTables {
@@ -39,6 +43,7 @@ impl ChosenTables {
             parents: BTreeSet::new(),
             undelivered: BTreeMap::new(),
             undelivered_paths: BTreeMap::new(),
+            gives_identities,
         }
     }
 
@@ -53,7 +58,8 @@ impl ChosenTables {
         let (mut judging, mut changed) = (judge.at(view), Vec::new());
         for relations in relations.chunks(TABLES_AT_ONCE) {
             for &oid in relations {
-                let schema = judging.table(oid);
+                let mut schema = judging.table(oid);
+                schema.iter_mut().for_each(|it| it.awaits_identity = self.gives_identities && is_mendable(it));
                 self.note_paths(oid, schema.as_ref().map(|schema| judging.access_paths(schema)).unwrap_or_default());
                 if schema.is_some() && view.get::<PgClass>(oid).is_some_and(|class| class.relhassubclass) {
                     self.parents.insert(oid);

@@ -209,7 +209,7 @@ impl<'a> CatalogPoller<'a> {
             rows,
             newest_relation: None,
             judge: None,
-            tables: ChosenTables::of(known),
+            tables: ChosenTables::of(known, source.sets_replica_identity),
             overrides: (*known.overrides).clone(),
             override_watch: OverrideWatch::default(),
             rights: RightsWatch::default(),

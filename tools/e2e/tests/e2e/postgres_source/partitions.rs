@@ -190,3 +190,19 @@ async fn a_query_that_prunes_a_partition_does_not_wait_for_its_copy() {
     sql(&writer, "COMMIT").await;
     trio.assert_returns("voyages").await;
 }
+
+/// The table has no key until it is attached, and so is published only then.
+#[tokio::test]
+async fn a_table_that_is_attached_and_then_loaded_by_a_job_answers_meanwhile() {
+    let trio = Trio::start_with(VOYAGES, &["--read", "pgoutput"]).await;
+    trio.run("CREATE TABLE day3 (LIKE voyages); INSERT INTO day3 VALUES (0, 3, 0)").await;
+    trio.assert_returns("voyages").await;
+    trio.decoder.pause();
+    trio.run("ALTER TABLE voyages ATTACH PARTITION day3 FOR VALUES IN (3)").await;
+    let job =
+        trio.begin("UPDATE day3 SET id = -1; INSERT INTO day3 SELECT g, 3, g FROM generate_series(100, 20000) g").await;
+    trio.decoder.resume();
+    trio.assert_returns("voyages").await;
+    sql(&job, "COMMIT").await;
+    trio.assert_same("voyages").await;
+}

@@ -1,5 +1,7 @@
 //! One table that cannot be followed: the others go on, the operator is told, and it returns once it is mended.
 
+use tokio_postgres::error::SqlState;
+
 use super::promises::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
@@ -91,6 +93,23 @@ async fn the_decoder_gives_tables_an_identity_only_when_it_is_asked_to() {
     trio.decoder.restart().await;
     trio.assert_returns("zero").await;
     assert_eq!(trio.copies_of("zero"), 0, "it came with the copy of all tables");
+}
+
+#[tokio::test]
+async fn a_table_that_is_about_to_get_an_identity_is_waited_for() {
+    let trio =
+        Trio::start_with("CREATE TABLE mart AS SELECT 1 AS n", &["--read", "pgoutput", "--set-replica-identity"]).await;
+    trio.assert_returns("mart").await;
+    trio.run(
+        "CREATE TABLE next AS SELECT generate_series(1, 5) AS n; DROP TABLE mart; ALTER TABLE next RENAME TO mart",
+    )
+    .await;
+    let replica = trio.catch_up(&trio.replica).await;
+    let rows = wait_for("an answer", async || {
+        let answer = replica.query_typed("TABLE mart", &[]).await;
+        answer.inspect_err(|error| assert_eq!(error.code(), Some(&SqlState::OBJECT_IN_USE), "{error:?}")).ok()
+    });
+    assert_eq!(rows.await.len(), 5);
 }
 
 #[tokio::test]
