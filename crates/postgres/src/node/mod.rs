@@ -247,7 +247,7 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
-            Phase::Streaming => self.status.late_standby.cause(),
+            Phase::Streaming => self.status.late_standby.cause().or_else(|| self.status.slot.nears_servers_cap()),
         };
         status.duty = match &followed {
             Some(_) => Some(Duty::Standby),

@@ -33,6 +33,8 @@ const WANTED_BURST: u32 = 4;
 const SENDER_PERIOD: Duration = Duration::from_secs(1);
 /// A sender that mostly waits for us may well be at work at one look.
 const BUSY_LOOKS_MIN: u32 = 2;
+/// Between two warnings that the slot is near the server's cap.
+const WARNING_PERIOD: Duration = Duration::from_secs(600);
 /// The first warning is at this much, and each further one at twice the last.
 const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
 
@@ -83,6 +85,19 @@ impl SlotStatus {
     pub fn cap_bytes(&self, source: &Source) -> u64 {
         let servers = Some(self.servers_cap_bytes.load(Relaxed)).filter(|&bytes| bytes > 0);
         servers.unwrap_or(u64::MAX).min(source.wal_bytes_max)
+    }
+
+    /// In plain words, that the server is about to give it up, if it is.
+    pub fn nears_servers_cap(&self) -> Option<String> {
+        let (held_bytes, cap_bytes) = (self.retained_bytes.load(Relaxed), self.servers_cap_bytes.load(Relaxed));
+        (cap_bytes > 0 && held_bytes > cap_bytes / 4 * 3).then(|| {
+            format!(
+                "our slot holds {} MB of WAL, and the source gives it up at {} MB, which costs a fresh copy; \
+                 end its oldest open transaction, or raise max_slot_wal_keep_size",
+                held_bytes / 1_000_000,
+                cap_bytes / 1_000_000
+            )
+        })
     }
 
     /// Whether it was ours so lately that the source cannot have given us up for silent since.
@@ -174,6 +189,7 @@ async fn keep_probing(
     in_time(sql.set_up(&prepare)).await?;
     let (prober, mut limit) = (Prober { slot, holder, segment_bytes }, RateLimit::new(WANTED_GAP, WANTED_BURST));
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
+    let mut warned_at: Option<Instant> = None;
     let (mut sender_seen_at, mut flushed_then, mut busy_looks) = (Instant::now(), Lsn::ZERO, 0);
     loop {
         let (instant, mut time) = (Instant::now(), env.clock.now());
@@ -218,6 +234,12 @@ async fn keep_probing(
         }
         slot.retained_bytes.store(retained, Relaxed);
         wal_limit::check(source, retained)?;
+        if let Some(warning) =
+            slot.nears_servers_cap().filter(|_| warned_at.is_none_or(|at| instant - at > WARNING_PERIOD))
+        {
+            warn!("{warning}");
+            warned_at = Some(instant);
+        }
         if alarm.rings_at(retained) {
             warn!(
                 "our slot holds {} GB of WAL on the source, which keeps all since its oldest open transaction \

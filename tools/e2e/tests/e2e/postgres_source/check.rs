@@ -97,3 +97,22 @@ async fn the_check_names_the_settings_for_keeping_wal_until_they_are_set() {
     let advice = output_of(&mut check("freshet", &set.address, &[]));
     assert!(!advice.contains("keep_size") && !advice.contains("slot_timeout"), "{advice}");
 }
+
+#[tokio::test]
+async fn the_check_and_the_status_warn_of_a_cap_on_the_slot_that_a_job_would_pass() {
+    let postgres =
+        Postgres::start_with(&["wal_level=logical", "max_slot_wal_keep_size=1MB", "checkpoint_timeout=1h"]).await;
+    let source = postgres.connect().await;
+    sql(&source, ORDERS).await;
+    let advice = || output_of(&mut check("freshet", &postgres.address, &PGOUTPUT));
+    assert!(!advice().contains("could cost the slot"));
+    sql(&source, &format!("{} ANALYZE orders", super::many_orders(0))).await;
+    assert_mentions(&advice(), &["max_slot_wal_keep_size is 1MB", "could cost the slot"]);
+
+    let mut decoder = decoder_as("freshet", &postgres.address, &PGOUTPUT);
+    decoder.restart().await;
+    sql(&source, "BEGIN; UPDATE orders SET note = note || '!'").await;
+    decoder
+        .wait_until("warns", |status| status.cause.iter().any(|it| it.contains("raise max_slot_wal_keep_size")))
+        .await;
+}
