@@ -317,6 +317,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [242](242-the-order-of-an-upgrade.md) The order of an upgrade
 - [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
+- [600](600-a-record-of-statements.md) A record of statements
+- [601](601-what-monitors-are-told.md) What monitors are told
 
 ## Testing
 

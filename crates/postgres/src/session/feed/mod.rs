@@ -32,7 +32,7 @@ use crate::{FrontEnd, Result};
 #[async_trait]
 pub(super) trait Feed: Send {
     /// Translates these messages of the slot's sender, and any other input that has arrived.
-    /// There may be no message.
+    /// There may be no message. If there are any, it may leave some [unread](Feed::has_unread).
     async fn translate(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()>;
 
     /// Waits for input from elsewhere than the slot's sender. Loses nothing if it is cancelled.
@@ -43,6 +43,11 @@ pub(super) trait Feed: Send {
     /// Whether a transaction that is writing the table may have rows which the stream will not bring to its copy.
     fn may_have_missed(&self, _table: Oid, _writer: SourceXid, _translator: &Translator) -> bool {
         true
+    }
+
+    /// Whether it has kept messages for the next call. [`Feed::await_input`] then returns at once.
+    fn has_unread(&self) -> bool {
+        false
     }
 
     /// Notes that the stream has every commit from before this moment.

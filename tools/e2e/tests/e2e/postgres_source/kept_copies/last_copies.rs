@@ -246,7 +246,7 @@ async fn a_replica_that_is_stopped_just_after_a_table_has_halted_stores_its_last
     let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE other (id int PRIMARY KEY); {LOST}")).await;
     trio.assert_returns("orders").await;
     let reader = trio.catch_up(&trio.replica).await;
-    let _writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+    let _writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
     output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
     wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
     drop(reader);
