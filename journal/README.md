@@ -286,6 +286,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
 - [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
 - [552](552-a-copy-beside-open-writers.md) A copy beside open writers
+- [553](553-pgoutput-tables-that-come-late.md) With `pgoutput`, tables that come late
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
