@@ -190,7 +190,7 @@ async fn so_is_a_table_whose_copy_had_ended_just_before_the_crash() {
         trio.replica.terminate().await;
         output_of(std::process::Command::new("cp").arg("-a").args([&stores, &flushed]));
         trio.replica.restart().await;
-        sql(&writer, "COMMIT").await;
+        sql(&writer, "INSERT INTO orders VALUES (0); COMMIT").await;
         let (reader, count) = (trio.catch_up(&trio.replica).await, "SELECT count(*) FROM orders");
         wait_for("the copy", async || reader.simple_query(count).await.ok()).await;
         trio.restore(&backup).await;
@@ -233,7 +233,7 @@ async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
             trio.assert_returns("orders").await;
             assert_eq!(salvage(kept_by(&trio.replica).await.remove(0), "SELECT note FROM orders").await, ["lost"]);
         } else {
-            sql(&writer, "COMMIT").await;
+            sql(&writer, "INSERT INTO orders VALUES (0); COMMIT").await;
             wait_for("the copy to go", async || copies().next().is_none().then_some(())).await;
             assert!(kept_by(&trio.replica).await.is_empty());
         }
