@@ -50,8 +50,8 @@ pub struct Catalog {
     /// As replicas have them. Versions share them, since they may name every table.
     pub overrides: Arc<Overrides>,
     pub tables: TableMap<Replicated>,
-    /// Those of the last index that replicas have.
-    pub mirror_pages: BTreeSet<PageId>,
+    /// Those of the last index that replicas have. Versions share them, since there is one for each table or so.
+    pub mirror_pages: Arc<BTreeSet<PageId>>,
     /// Of all the [patches](super::catalog_patch) that have led to this version. Zero before the first.
     #[serde(default)]
     pub history_digest: u64,

@@ -1,16 +1,18 @@
 //! How the [`Catalog`] travels in the stream, so that a decoder which follows another always has the one for its
 //! place there. The source position that ends a frame carries what the frame changed in the catalog.
 //!
-//! A patch has the tables that have changed, and so costs the same among any number of others. For
-//! the overrides and the rest it has a splice of their bytes: what lies between a common start and
-//! a common end. A patch of format 7 is such a splice of the whole catalog.
+//! A patch has the tables and the mirror's pages that have changed, and so costs the same among any number
+//! of others. For the overrides and the rest it has a splice of their bytes: what lies between a common
+//! start and a common end. A patch of format 7 is such a splice of the whole catalog.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_types::decoder_catalog::{self, Update};
 use freshet_types::format::catalog_patch_base;
+use freshet_types::mirror::PageId;
 use freshet_types::{Format, Malformed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -42,6 +44,9 @@ struct Patch {
     rest: Splice,
     #[serde(default)]
     stored_patches: Option<StoredPatches>,
+    /// The mirror's pages that have come or gone. `None` before format 10, when the rest had them all.
+    #[serde(default)]
+    toggled_pages: Option<BTreeSet<PageId>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,9 +91,14 @@ impl Encoded {
         written.ok().and_then(|()| writer.into_inner().ok()).expect("a catalog is plain data")
     }
 
-    /// All of the catalog but its tables and its overrides.
+    /// All of the catalog but its tables, its overrides and its mirror's pages.
     fn of_rest(catalog: &Catalog) -> Encoded {
+        Encoded::of_rest_with(catalog, Arc::default())
+    }
+
+    fn of_rest_with(catalog: &Catalog, mirror_pages: Arc<BTreeSet<PageId>>) -> Encoded {
         Encoded::of(&Catalog {
+            mirror_pages,
             tables: TableMap::default(),
             overrides: Arc::default(),
             history_digest: 0,
@@ -141,6 +151,10 @@ impl Patch {
             overrides: (!are_same).then(|| difference(&Encoded::of(&old.overrides), &Encoded::of(&new.overrides))),
             rest: difference(&Encoded::of_rest(old), &Encoded::of_rest(new)),
             stored_patches: new.stored_patches,
+            toggled_pages: Some(match Arc::ptr_eq(&old.mirror_pages, &new.mirror_pages) {
+                true => BTreeSet::new(),
+                false => &*old.mirror_pages ^ &*new.mirror_pages,
+            }),
         }
     }
 }
@@ -150,7 +164,8 @@ impl Patch {
 pub(super) fn advance(sent: &Catalog, catalog: &mut Catalog) -> Vec<u8> {
     let mut patch = Patch::between(sent, catalog);
     let is_rest_same = || patch.rest.checksum == Encoded::of_rest(sent).checksum.digest();
-    if patch.tables.is_empty() && patch.overrides.is_none() && is_rest_same() {
+    let are_pages_same = patch.toggled_pages.as_ref().is_some_and(BTreeSet::is_empty);
+    if patch.tables.is_empty() && patch.overrides.is_none() && are_pages_same && is_rest_same() {
         return Vec::new();
     }
     let draft = Format::NEW.encode(&patch);
@@ -198,7 +213,14 @@ pub fn patched(before: &Catalog, patch: &[u8]) -> Result<Catalog, Malformed> {
         return Format::CATALOG.decode(&apply(&Encoded::of_bytes(&base), &splice)?).ok_or(MISFIT);
     }
     let patch: Patch = Format::NEW.decode(patch).ok_or(MISFIT)?;
-    let rest: Catalog = Format::CATALOG.decode(&apply(&Encoded::of_rest(before), &patch.rest)?).ok_or(MISFIT)?;
+    let spliced_pages = if patch.toggled_pages.is_none() { before.mirror_pages.clone() } else { Arc::default() };
+    let rest = apply(&Encoded::of_rest_with(before, spliced_pages), &patch.rest)?;
+    let mut rest: Catalog = Format::CATALOG.decode(&rest).ok_or(MISFIT)?;
+    match &patch.toggled_pages {
+        Some(toggled) if toggled.is_empty() => rest.mirror_pages = before.mirror_pages.clone(),
+        Some(toggled) => rest.mirror_pages = Arc::new(&*before.mirror_pages ^ toggled),
+        None => {}
+    }
     let (mut tables, mut bytes) = (before.tables.clone(), Vec::new());
     unpack_into(&mut bytes, &patch.tables)?;
     if !bytes.is_empty() {
@@ -282,10 +304,31 @@ mod tests {
         assert_eq!(apply(&encoded(b"ORDERS lines"), &patch(texts[3], texts[4])), Err(MISFIT));
     }
 
+    fn with_pages(numbers: Range<u64>) -> Catalog {
+        let mirror_pages = Arc::new(numbers.map(|n| xxh3_64(&n.to_le_bytes())).collect());
+        Catalog { mirror_pages, ..Catalog::default() }
+    }
+
+    #[test]
+    fn a_mirror_with_few_other_pages_makes_a_small_patch() {
+        let (old, new) = (with_pages(0..50_000), with_pages(10..50_010));
+        let patch = between(&old, &new);
+        assert!(patch.len() < 500, "{} bytes", patch.len());
+        assert!(patched(&old, &patch).unwrap().mirror_pages == new.mirror_pages);
+    }
+
+    #[test]
+    fn an_earlier_formats_patch_has_the_pages_in_its_rest() {
+        let (old, new) = (with_pages(0..5), with_pages(3..9));
+        let [before, after] = [&old, &new].map(|it| Encoded::of_rest_with(it, it.mirror_pages.clone()));
+        let patch = Patch { rest: difference(&before, &after), toggled_pages: None, ..Patch::between(&old, &new) };
+        assert_eq!(patched(&old, &Format::NEW.encode(&patch)).unwrap().mirror_pages, new.mirror_pages);
+    }
+
     #[test]
     fn a_patch_that_is_too_large_for_a_row_does_not_apply() {
-        let (empty, pages) = (Catalog::default(), (0..1_000_000_u64).map(|n| xxh3_64(&n.to_le_bytes())));
-        let patch = advance(&empty, &mut Catalog { mirror_pages: pages.collect(), ..Catalog::default() });
+        let empty = Catalog::default();
+        let patch = advance(&empty, &mut with_pages(0..1_000_000));
         assert!((1..100).contains(&patch.len()) && patched(&empty, &patch).is_err());
     }
 }

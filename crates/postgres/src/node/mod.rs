@@ -472,7 +472,7 @@ impl Node {
             loop {
                 if let Ok(source) = choose_host(&self.source).await {
                     let Err(_) =
-                        prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.slot, None, None).await;
+                        prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.slot, None, false).await;
                 }
                 self.limit_wal(witness).await;
                 sleep(SETUP_PAUSE_MIN).await;

@@ -140,7 +140,7 @@ async fn make_slot(
     catalog.kept_off_before.forget_columns();
     source.seen.excluded_tables.save_in(&mut catalog.kept_off_before);
     // A replica that begins with this copy has none of them.
-    catalog.mirror_pages.clear();
+    catalog.mirror_pages = Default::default();
     *log.overrides_mut() = overrides;
     log.tell_rights(&rights, &rights.changed);
     log.mark_change();

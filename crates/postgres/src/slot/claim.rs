@@ -113,7 +113,8 @@ pub(crate) async fn stand_for(sql: &mut Connection, source: &Source, holder: u32
     in_time(sql.set_up(&format!("SELECT pg_try_advisory_lock_shared({}, {holder})", slots_half(source)))).await
 }
 
-/// For the time before the prober does that. With no connection to spare, the claim lasts as long as its own.
+/// For the time before the session streams. This has a thread of its own, since the prober's may spend longer on a
+/// large catalog than a partner waits. With no connection to spare, the claim lasts as long as its own.
 pub(crate) async fn show_life(source: &Source, holder: u32) {
     let _: Result<Infallible> = async {
         let mut sql = Connection::for_sql(&source.server).await?.repeat_if_lost(Reopener::new(&source.server));

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_env::{Env, Task};
+use freshet_env::Env;
 use freshet_translate::SourceSnapshot;
 use freshet_types::{Lsn, Timestamp};
 use tokio::sync::{Notify, mpsc, watch};
@@ -110,18 +110,18 @@ impl SlotStatus {
     }
 }
 
-/// `holder` is the server's process that holds the slot for us, if one does. If a task has been showing
-/// that [we live](claim), the probes do that in its place.
+/// `holder` is the server's process that holds the slot for us, if one does. To a partner, the probes
+/// show that [we live](claim).
 pub(crate) async fn run(
     env: &Env,
     source: &Source,
     probes: mpsc::Sender<Probe>,
     slot: &SlotStatus,
     holder: Option<u32>,
-    signs_of_life: Option<Task>,
+    has_partner: bool,
 ) -> Result<Infallible> {
     let mut sql = Connection::for_sql(&source.server).await?.repeat_if_lost(Reopener::new(&source.server));
-    if let Some((holder, _until_now)) = holder.zip(signs_of_life) {
+    if let Some(holder) = holder.filter(|_| has_partner) {
         claim::stand_for(&mut sql, source, holder).await?;
     }
     let marks = Marks::new();

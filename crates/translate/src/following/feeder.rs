@@ -281,9 +281,9 @@ impl Feeder {
         let has_loosened =
             touched.has_loosened_type || touched.loosened.iter().any(|oid| known.tables.contains_key(oid));
         objects.extend(has_loosened.then_some(Object::Unnamed));
-        if namesakes::may_have_changed(&touched) {
+        // With the physical WAL the decoder has no publication of its own.
+        if namesakes::may_have_changed(&touched) && !namesakes::are_kept(overrides, view, "", &touched) {
             let mut later = overrides.clone();
-            // With the physical WAL the decoder has no publication of its own.
             namesakes::update(&mut later, view, "", &touched);
             later.relations.extend(overrides.relations.get(&(LARGE_OBJECTS.0.into(), LARGE_OBJECTS.1.into())).cloned());
             objects.extend((later != *overrides).then(|| Object::Overrides(OverridesChange::to(later).into())));

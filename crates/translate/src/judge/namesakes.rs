@@ -31,13 +31,31 @@ pub fn update(overrides: &mut Overrides, view: View, publication: &str, touched:
     if touched.has_renamed_schema || touched.is_everything {
         return find_all(overrides, view, publication);
     }
-    let mut relations = touched.relation_names.clone();
-    relations.extend(touched.published.iter().filter_map(|&oid| Some(view.get::<PgClass>(oid)?.relname)));
+    let relations = relation_names(view, touched);
     overrides.relations.retain(|(_, name)| !relations.contains(name));
     overrides.shared_names.retain(|name| !relations.contains(name));
     overrides.other_names.sequences.retain(|name| !relations.contains(name));
     overrides.types.retain(|(_, name)| !touched.type_names.contains(name));
     find(overrides, view, publication, &relations, &touched.type_names);
+}
+
+/// Whether [`update`] is sure to leave the overrides as they are. This clones none of them, and with a schema for
+/// each tenant they name every table.
+pub fn are_kept(overrides: &Overrides, view: View, publication: &str, touched: &Touched) -> bool {
+    if touched.has_renamed_schema || touched.is_everything {
+        return false;
+    }
+    let (relations, types, mut found) = (relation_names(view, touched), &touched.type_names, Overrides::default());
+    find(&mut found, view, publication, &relations, types);
+    overrides.relations.iter().filter(|(_, name)| relations.contains(name)).eq(&found.relations)
+        && overrides.shared_names.intersection(&relations).eq(&found.shared_names)
+        && overrides.other_names.sequences.intersection(&relations).eq(&found.other_names.sequences)
+        && overrides.types.iter().filter(|(_, name)| types.contains(name)).eq(&found.types)
+}
+
+fn relation_names(view: View, touched: &Touched) -> BTreeSet<String> {
+    let published = touched.published.iter().filter_map(|&oid| Some(view.get::<PgClass>(oid)?.relname));
+    touched.relation_names.iter().cloned().chain(published).collect()
 }
 
 fn can_be_hidden(it: &PgType) -> bool {

@@ -1,7 +1,7 @@
 //! Reads the source's catalog for the [`Mirror`], beside the stream: at once when the poller has seen a change, and
 //! otherwise when a digest of all the catalog's rows has changed. Only the [shards](shards) that a change bears on are read.
 //!
-//! It must not harm the source. It rests for as long as it reads, so a large catalog makes the mirror late and takes no
+//! It must not harm the source. It [rests](rest_after) between readings, so a large catalog makes the mirror late and takes no
 //! more of a core.
 //!
 //! A row that cannot be carried costs its own relation or definition, and never a copy. A reading that fails costs only the
@@ -41,7 +41,9 @@ use crate::connection::{Connection, in_time};
 use crate::history::replay;
 use crate::{Interruption, Result, Source};
 
-/// A reading is followed by a rest as long as itself, or this many times as long unless replicas are waiting.
+/// A query that just misses a reading waits for that, a rest and the next. The rest is cut short to keep them within this.
+const WAIT_MAX: Duration = Duration::from_millis(700);
+/// Unless replicas are waiting, a reading is followed by a rest this many times as long.
 const IDLE_REST_FACTOR: u32 = 15;
 /// Only the first reading of a large catalog, or one after a change of much of it, would earn a longer rest.
 const REST_MAX: Duration = Duration::from_secs(3);
@@ -53,8 +55,6 @@ const DIGEST_PAUSE_MAX: Duration = Duration::from_secs(30);
 const RETRY_PAUSE_FACTOR: u32 = 2;
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
-/// The shards are [saved](saved) no more often than this.
-const SAVE_PERIOD: Duration = Duration::from_secs(2);
 const BATCHES_QUEUED_MAX: usize = 8;
 /// Beside those, when it is time to ask for more.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
@@ -91,7 +91,6 @@ pub(crate) struct MirrorReader<'a> {
     parts: mpsc::Sender<Mirrored>,
     /// The last reading.
     began: Instant,
-    saved_at: Option<Instant>,
 }
 
 impl<'a> MirrorReader<'a> {
@@ -103,7 +102,7 @@ impl<'a> MirrorReader<'a> {
         budget: &Budget,
     ) -> (Self, mpsc::Receiver<Mirrored>) {
         let (parts, receiver) = mpsc::channel(BATCHES_QUEUED_MAX);
-        let pages = Pages::beside(known.mirror_pages.clone(), budget.clone());
+        let pages = Pages::beside(BTreeSet::clone(&known.mirror_pages), budget.clone());
         (
             MirrorReader {
                 env,
@@ -114,7 +113,6 @@ impl<'a> MirrorReader<'a> {
                 sequences: None,
                 parts,
                 began: Instant::now(),
-                saved_at: None,
             },
             receiver,
         )
@@ -152,14 +150,6 @@ impl<'a> MirrorReader<'a> {
         Ok(())
     }
 
-    /// Leaves the shards for the next checkpoint. Only a session that reads the WAL has those.
-    fn save_if_due(&mut self, until: Lsn) {
-        if self.source.reads_wal() && self.saved_at.is_none_or(|at| at.elapsed() > SAVE_PERIOD) {
-            let saved = SavedMirror::of(&self.shards, &self.pages, until, self.env.clock.now());
-            (*self.mailbox.saved_mirror.lock(), self.saved_at) = (Some(saved.into()), Some(Instant::now()));
-        }
-    }
-
     async fn keep_up(&mut self, trouble: &MirrorTrouble) -> Result<Infallible> {
         self.began = Instant::now();
         let sql = &mut Connection::for_sql(&self.source.server).await?;
@@ -192,11 +182,13 @@ impl<'a> MirrorReader<'a> {
             self.sequences = has_sequences.then(|| self.sequences.take().unwrap_or_default());
             let stored = replace(&mut self.pages.held, mirror.pages());
             let _ = self.parts.send(Mirrored::Index(MirrorIndex { mirror, stored, after, until, committed })).await;
-            if is_committed.await.is_ok() {
-                self.save_if_due(until);
+            // Only a session that reads the WAL has checkpoints.
+            if is_committed.await.is_ok() && self.source.reads_wal() {
+                let saved = SavedMirror::of(&self.shards, &self.pages, until, self.env.clock.now());
+                *self.mailbox.saved_mirror.lock() = Some(saved.into());
             }
             self.send_sequences(sql).await?;
-            let rested_at = ended + took.min(REST_MAX);
+            let rested_at = ended + rest_after(took);
             self.await_change(sql, took * IDLE_REST_FACTOR, has_gaps).await?;
             sleep_until(rested_at).await;
         }
@@ -220,6 +212,11 @@ impl<'a> MirrorReader<'a> {
         }
         Ok(())
     }
+}
+
+/// The least rest after a reading that `took` so long. It is between half as long and twice.
+fn rest_after(took: Duration) -> Duration {
+    WAIT_MAX.saturating_sub(took * 2).clamp(took / 2, took * 2).min(REST_MAX)
 }
 
 /// Hands the stream as many pages as it takes without waiting.

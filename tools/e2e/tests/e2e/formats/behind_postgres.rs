@@ -96,7 +96,7 @@ fn check_store(view: &dyn View, catalog: &Catalog) {
     assert_eq!(Vec::from_iter(protections.kept_off.0.values()), ["secret"]);
     assert_eq!(Overrides::read(view).unwrap(), *catalog.overrides);
     assert!(catalog.overrides.overloads.iter().any(|overload| overload.name == "lower"));
-    assert_eq!(Mirror::read(view).unwrap().unwrap().pages(), catalog.mirror_pages);
+    assert_eq!(Mirror::read(view).unwrap().unwrap().pages(), *catalog.mirror_pages);
 }
 
 #[tokio::test]
