@@ -43,3 +43,17 @@ a restored source gives out the same transaction ids again. Behind `pgoutput` th
 ## Checked
 
 With every change forced into a patch, the 57 tests of tools, dumps, views, functions and large catalogs passed.
+
+## Measured
+
+One run of a quick build, on a machine that was two to three times oversubscribed, with 5,000 tables and 50 migrations a second for
+two seconds in five. A reading took 0.2 to 0.6 s, and the first after a takeover 1.5 s. The slowest query of the catalog took 1.3 s
+with no fault, 1.5 s across a killed decoder and 4.4 s across a paused one. None failed.
+
+The rest was then as long as the reading, and the shards were saved every 2 s. Now the rest is cut to keep a wait within 0.7 s,
+down to half a reading, and each reading is saved.
+
+## The pages in the decoder's catalog
+
+That catalog lists the mirror's page ids, which are random. A splice of their bytes was therefore all of them: 450 kB at 50,000
+pages, and each sixth such patch had the whole catalog sent again. A patch now lists the ids that differ, under 500 bytes for twenty.

@@ -17,3 +17,28 @@ A sender that is told to end writes its last message, and blocks if its client i
 `FloodWatch` weighed only the bytes that are sent. It now also ends a session that is late, has spent over half of 15 s in steps
 that changed the catalog, and is further from the source's end than before them. A limit on the lag alone would end a session that
 is catching up after an outage, and the next would poll beside any open job. A finite burst is still followed one by one.
+
+## Measured
+
+One run of a quick build, on a machine that was two to three times oversubscribed: 5,000 tables, 300 transactions a second,
+bursts of 50 migrations a second, an open job of 200,000 rows, and a new partition's load. Nothing was copied or refused.
+
+| Fault | Lag under 1 s after | Asks for WAL after | WAL read again |
+|---|--:|--:|--:|
+| Decoder killed | 0.3 s | 0.1 s | 25 MB |
+| Decoder paused | 2.4 s | 1.7 s | 18 MB |
+| Failover, with no migrations after it | 1.1 s | 0.8 s | 6 MB |
+
+Restoring the checkpoint and logging in took about 0.15 s. So the standby keeps neither the catalog in memory nor logins:
+that could gain no more at this size, and would double the source's connections.
+
+## At 50,000 tables
+
+No fault was measured, since the first copy did not end in a quick build on a machine that was six times oversubscribed.
+
+- The first reading held the session's thread for over 6 s, and the prober with it. Each decoder took the slot from the other, five
+  times or more. Signs of life now come from their own thread until the session streams.
+- With the partner paused, the session streamed. Single steps then held its thread for over 3 s, the source ended the sender, and
+  each new session spent 25 s on reading the catalog. The sender's timeout now grows with `pg_class`. That only makes room:
+  the sender and the prober need a thread of their own, with their sockets. Neither mend has been run at this size.
+- The decoder's peak was 470 MiB, with the default budget. That is the [known excess](bugs/many-columns-overrun-decoder-memory.md).

@@ -68,3 +68,33 @@ impl CheckpointPlace {
         Some(CommitRecord { start, end: self.end, time, ..CommitRecord::default() })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_types::{SourcePosition, TableId};
+
+    use super::*;
+    use crate::judge::{Precedent, Rules, ServerFacts};
+    use crate::schema::TableSchema;
+    use crate::{Catalog, Replicated, Rows};
+
+    #[test]
+    fn no_checkpoint_fits_while_another_stream_has_kept_a_replicated_table_off() {
+        let (keywords, money_locale, amounts, encoding) = Default::default();
+        let (major_version, database, user, is_little_endian) = (18, 5, 10, true);
+        let facts =
+            ServerFacts { major_version, database, user, keywords, money_locale, amounts, is_little_endian, encoding };
+        let rules = Rules::new(Default::default(), Default::default(), &[], &[], "", str::to_owned);
+        let judge = Judge::new(rules, facts, Precedent::default());
+        let proof = Proof::ServerStart("noon".into());
+        let place = CheckpointPlace { since: Lsn(1), end: Lsn::ZERO, proof, judge_digest: judge.digest() };
+        let fits_without = |kept_off| {
+            let table = Replicated::new(TableId(9), TableSchema { oid: 7, ..Default::default() }, Rows::Current);
+            let (tables, follows_wal_since) = ([(7, table)].into(), Some(place.since));
+            let mut catalog = Catalog { tables, follows_wal_since, ..Catalog::default() };
+            catalog.kept_off_before.0.insert((kept_off, WHOLE_TABLE), "audit".into());
+            place.fits(&Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog), &judge, "noon")
+        };
+        assert_eq!([7, 8].map(fits_without), [false, true]);
+    }
+}
