@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use freshet_net::status::ReportReason;
 use freshet_types::Timestamp;
+use freshet_types::database::View;
+use freshet_types::rights::RoleId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -19,6 +22,8 @@ pub type Activities = Arc<dyn Fn() -> Vec<Arc<Activity>> + Send + Sync>;
 pub struct Activity {
     pub pid: i32,
     pub user: Arc<str>,
+    /// The source's role that the login is bound to.
+    pub role: Option<RoleId>,
     /// Its client's address and port.
     pub peer: String,
     pub started: Timestamp,
@@ -30,6 +35,28 @@ pub struct Activity {
     pub advisory_locks: Mutex<BTreeMap<AdvisoryLock, u64>>,
     /// Its named portals. Each is open for as long as its entry lives.
     pub cursors: Mutex<Vec<Weak<OpenCursor>>>,
+    /// Set by a statement that runs as a report, and taken when that is recorded.
+    pub detour: Mutex<Option<Detour>>,
+    pub transactions: Mutex<Transactions>,
+}
+
+/// Why a query has left the path of short ones.
+#[derive(Clone)]
+pub struct Detour {
+    pub reason: ReportReason,
+    /// The words of the planner of short queries. They may quote the statement.
+    pub obstacle: Option<Arc<str>>,
+}
+
+/// A session's transactions so far.
+#[derive(Default)]
+pub struct Transactions {
+    pub commits: u64,
+    pub rollbacks: u64,
+    /// The database's [doubts](freshet_types::database::Database::doubts) at the last BEGIN, and so before its snapshots.
+    pub doubts: u64,
+    /// The snapshots that the open transaction has exported, each with its name.
+    pub exported: Vec<(String, Arc<dyn View>)>,
 }
 
 /// A row of `pg_cursors`.
@@ -103,6 +130,13 @@ impl Activity {
     pub fn end(&self) {
         self.terminate.notify_one();
         self.interrupt.raise();
+    }
+
+    /// Counts a transaction that has ended, and withdraws its exported snapshots.
+    pub fn end_transaction(&self, has_committed: bool) {
+        let mut transactions = self.transactions.lock();
+        transactions.exported.clear();
+        *(if has_committed { &mut transactions.commits } else { &mut transactions.rollbacks }) += 1;
     }
 
     pub fn rest(&self, state: State) {

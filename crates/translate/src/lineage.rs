@@ -4,12 +4,14 @@
 //! Invariant: it is kept until the rows are disowned, or a fresh copy is whole. Each change of the catalog that has ended
 //! on the replicas, and each copy that they show, lies before its landmark.
 
+use std::collections::BTreeMap;
+
 use freshet_types::{CommitRecord, Lsn, SourcePosition};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use super::pgoutput::Oid;
+use super::pgoutput::{Oid, SourceXid};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Lineage {
     pub database: Oid,
     /// Of the last server that has proved to have all that they show.
@@ -21,12 +23,52 @@ pub struct Lineage {
     pub coming_landmarks: Vec<Landmark>,
     pub waymark: Option<Waymark>,
     /// The highest oid of a relation that `--exclude` has been held against, if a publication chooses the tables. A source
-    /// that loses commits gives oids out again. It is left out while `None`, for the patches of earlier releases.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// that loses commits gives oids out again.
+    #[serde(default)]
     pub newest_judged: Option<Oid>,
+    /// The open transactions that a physical slot no longer waits for, each with its start in the WAL.
+    #[serde(default)]
+    pub outrun_jobs: BTreeMap<SourceXid, Lsn>,
+}
+
+/// Fields are stored by their places. The last two are left out while both are empty, so that earlier
+/// releases' patches find the bytes that they were made for.
+impl Serialize for Lineage {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Lineage {
+            database,
+            server_start,
+            landmark,
+            spare_landmark,
+            coming_landmarks,
+            waymark,
+            newest_judged,
+            outrun_jobs,
+        } = self;
+        if newest_judged.is_none() && outrun_jobs.is_empty() {
+            return (database, server_start, landmark, spare_landmark, coming_landmarks, waymark).serialize(to);
+        }
+        (database, server_start, landmark, spare_landmark, coming_landmarks, waymark, newest_judged, outrun_jobs)
+            .serialize(to)
+    }
 }
 
 impl Lineage {
+    /// For rows that all lie before the landmark.
+    pub fn new(database: Oid, server_start: String, landmark: Landmark) -> Lineage {
+        let (spare_landmark, coming_landmarks, waymark, newest_judged, outrun_jobs) = Default::default();
+        Lineage {
+            database,
+            server_start,
+            landmark,
+            spare_landmark,
+            coming_landmarks,
+            waymark,
+            newest_judged,
+            outrun_jobs,
+        }
+    }
+
     /// The end of the WAL on which replicas' rows and definitions rest. The stream may have passed
     /// more, such as an open job's, which a source can lose without losing anything that they show.
     pub fn shown_through(&self, position: SourcePosition) -> Lsn {

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use freshet_net::status::ReportReason;
 use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
-use freshet_value::locale::Locale;
+use freshet_value::locale::LocaleStamp;
 use sqlparser::ast::Statement;
 
 use super::execution::Execution;
@@ -16,6 +17,7 @@ use super::select::Select;
 use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
 use crate::access::RoleStamp;
+use crate::activity::Detour;
 use crate::placement::{Length, take_long_poll};
 use crate::scalar::{Binder, SetSource};
 use crate::statement::{Context, OutputColumn, RowSink, Signature};
@@ -25,7 +27,7 @@ pub struct Bound {
     /// The table that it writes or locks.
     pub table: Option<Arc<Table>>,
     /// Its literals were read, and its comparisons chosen, in this one.
-    locale: Locale,
+    locale: LocaleStamp,
     role: Option<RoleStamp>,
     pub parameters: Vec<Option<Type>>,
     /// An analytical query's are known only once it is described, or started.
@@ -42,7 +44,8 @@ enum Action {
     Select(Box<Select>),
     Insert(Box<Insert>),
     Modify(Box<Modify>),
-    Analytical,
+    /// With the reason why it is not run by row.
+    Analytical(Detour),
     Ddl,
 }
 
@@ -57,9 +60,11 @@ impl Bound {
         declared: &[Option<Type>],
         execution: &mut Execution<'_>,
     ) -> SqlResult<Bound> {
-        if let Some(bound) = Bound::read(statement, declared, execution.context, execution.taken_view()) {
-            return Ok(bound);
-        }
+        let obstacle =
+            match execution.taken_view().map(|view| Bound::of_read(statement, declared, execution.context, view)) {
+                Some(Ok(bound)) => return Ok(bound),
+                other => other.and_then(Result::err),
+            };
         let is_read = matches!(statement, Statement::Query(query) if query.locks.is_empty());
         let (mut parameters, mut subqueries, mut by_engine) = (declared.to_vec(), Vec::new(), false);
         let (locale, labels) = (&execution.context.locale, execution.context.labels.as_deref());
@@ -69,11 +74,14 @@ impl Bound {
             let planned = plan(statement, table.as_ref(), by_engine, &mut binder);
             let (inferred, sets, undescribed) = binder.finish();
             match (planned, undescribed) {
-                (Ok((action, columns)), _) => {
+                (Ok((mut action, columns)), _) => {
+                    if let (Action::Analytical(detour), Some(obstacle)) = (&mut action, obstacle) {
+                        *detour = detour_for(&obstacle);
+                    }
                     let has_subqueries = !subqueries.is_empty();
                     return Ok(Bound {
                         table,
-                        locale: locale.clone(),
+                        locale: LocaleStamp::of(locale),
                         role: RoleStamp::of(execution.context, execution.taken_view()),
                         parameters: inferred,
                         columns,
@@ -109,11 +117,21 @@ impl Bound {
         context: &Context,
         view: Option<&dyn View>,
     ) -> Option<Bound> {
-        let read = Read::plan(statement, declared, context, view?).ok()?;
-        Some(Bound {
+        Bound::of_read(statement, declared, context, view?).ok()
+    }
+
+    fn of_read(
+        statement: &Statement,
+        declared: &[Option<Type>],
+        context: &Context,
+        view: &dyn View,
+    ) -> SqlResult<Bound> {
+        let context = &context.for_planning();
+        let read = Read::plan(statement, declared, context, view)?;
+        Ok(Bound {
             table: None,
-            locale: context.locale.clone(),
-            role: RoleStamp::of(context, view),
+            locale: LocaleStamp::of(&context.locale),
+            role: RoleStamp::of(context, Some(view)),
             parameters: read.parameters.clone(),
             columns: Some(read.columns.clone()),
             sets: Vec::new(),
@@ -139,18 +157,27 @@ impl Bound {
         let (action, columns) = plan(statement, table.as_ref(), false, &mut binder).ok()?;
         let (parameters, sets, _) = binder.finish();
         let role = RoleStamp::of(context, view);
-        Some(Bound { table, locale: locale.clone(), role, parameters, columns, sets, has_subqueries: false, action })
-            .filter(Bound::is_shareable)
+        Some(Bound {
+            table,
+            locale: LocaleStamp::of(locale),
+            role,
+            parameters,
+            columns,
+            sets,
+            has_subqueries: false,
+            action,
+        })
+        .filter(Bound::is_shareable)
     }
 
     /// Whether it rests on nothing but its statement, and what [`Bound::is_current`] checks.
     pub fn is_shareable(&self) -> bool {
-        !self.has_subqueries && !matches!(self.action, Action::Analytical | Action::Ddl)
+        !self.has_subqueries && !matches!(self.action, Action::Analytical(_) | Action::Ddl)
     }
 
     /// Whether the query engine is to run it.
     pub fn is_analytical(&self) -> bool {
-        matches!(self.action, Action::Analytical)
+        matches!(self.action, Action::Analytical(_))
     }
 
     /// Whether it can be run without its statement's syntax tree.
@@ -187,7 +214,7 @@ impl Bound {
     }
 
     pub async fn describe(&mut self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Signature> {
-        if let Action::Analytical = self.action {
+        if let Action::Analytical(_) = self.action {
             let (view, context) = (execution.view().await?, execution.context);
             take_long_poll(Length::Long).await;
             let signature = context.runtime.query_engine.describe(statement, &self.parameters, view, context)?;
@@ -213,7 +240,7 @@ impl Bound {
         let holds = |read: &TableRead| execution.taken_view().is_some_and(|view| read.holds(execution.context, view));
         let same = |(ours, theirs): (&Arc<Table>, &Arc<Table>)| Arc::ptr_eq(ours, theirs);
         !self.has_subqueries
-            && self.locale == execution.context.locale
+            && self.locale.fits(&execution.context.locale)
             && self.role == RoleStamp::of(execution.context, execution.taken_view())
             && self.reads().iter().all(holds)
             && (self.table.as_ref().zip(table.as_ref()).is_some_and(same) || self.table == *table)
@@ -227,7 +254,8 @@ impl Bound {
     ) -> SqlResult<Tag> {
         match &self.action {
             Action::Read(read) if let Some(tag) = read.execute(execution, sink).await? => Ok(tag),
-            Action::Read(_) | Action::Analytical => {
+            Action::Read(_) | Action::Analytical(_) => {
+                *execution.context.session.activity.detour.lock() = self.detour(execution.context);
                 let outcome = Box::pin(self.analytical(statement, execution, sink)).await;
                 execution.finish(outcome, sink).await
             }
@@ -244,9 +272,21 @@ impl Bound {
             Action::Select(select) => select.execute(scope, execution, sink).await,
             Action::Insert(insert) => insert.execute(scope, execution, sink).await,
             Action::Modify(modify) => modify.execute(scope, execution, sink).await,
-            Action::Read(_) | Action::Analytical | Action::Ddl => unreachable!("these run from their trees"),
+            Action::Read(_) | Action::Analytical(_) | Action::Ddl => unreachable!("these run from their trees"),
         };
         execution.finish(outcome, sink).await
+    }
+
+    /// Why the query is being run as a report.
+    fn detour(&self, context: &Context) -> Option<Detour> {
+        let reason = match &self.action {
+            Action::Analytical(detour) => return Some(detour.clone()),
+            _ if !context.session.allows_nested_loops => ReportReason::Setting,
+            // Whether a run is given up would tell how many hidden rows it has met.
+            _ if self.reads().iter().any(|read| read.policy.is_some()) => return None,
+            _ => ReportReason::Length,
+        };
+        Some(Detour { reason, obstacle: None })
     }
 
     async fn analytical(
@@ -277,6 +317,14 @@ impl Bound {
     }
 }
 
+/// The detour of a query that could not be planned to run by row, because of `obstacle`.
+fn detour_for(obstacle: &SqlError) -> Detour {
+    match obstacle.message.starts_with("a search here") {
+        true => Detour { reason: ReportReason::Search, obstacle: None },
+        false => Detour { reason: ReportReason::Form, obstacle: Some(obstacle.message.as_str().into()) },
+    }
+}
+
 /// An aggregate is an error in a write, but not in an analytical query.
 fn is_beyond_us(error: &SqlError) -> bool {
     error.state == SqlState::FEATURE_NOT_SUPPORTED || error.state == SqlState::GROUPING_ERROR
@@ -302,7 +350,9 @@ fn plan<'a>(
                 })?;
             Ok((Action::Select(Box::new(select)), Some(columns)))
         }
-        (Statement::Query(_) | Statement::Explain { .. }, _) => Ok((Action::Analytical, None)),
+        (Statement::Query(_) | Statement::Explain { .. }, _) => {
+            Ok((Action::Analytical(Detour { reason: ReportReason::Form, obstacle: None }), None))
+        }
         _ => Ok((Action::Ddl, None)),
     }
 }
