@@ -21,8 +21,10 @@ use std::iter::repeat_n;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::database::View;
+use crate::memo::Memo;
 use crate::{Change, Format, KeyRange, Lsn, Malformed, Op, SqlResult, TableId};
 
 const UNREADABLE: Malformed = Malformed("the mirror of the source's catalog does not decode");
@@ -87,6 +89,12 @@ impl Mirror {
         Ok(Some(mirror))
     }
 
+    /// [`Mirror::read`], decoded once for all snapshots that have it. With no mirror, it has no relations.
+    pub fn shared(view: &dyn View) -> SqlResult<Arc<Mirror>> {
+        let read = || Ok(Mirror::read(view)?.map(Arc::new));
+        Ok(Memo::of_row(view.memo(), Mirror::TABLE, INDEX_KEY, read)?.unwrap_or_default())
+    }
+
     pub fn pages(&self) -> BTreeSet<PageId> {
         self.relations.values().flat_map(|relation| &relation.pages).copied().collect()
     }
@@ -121,11 +129,12 @@ impl Mirror {
 
     /// The oid that a table has on the source.
     pub fn table_oid(table: TableId, view: &dyn View) -> SqlResult<Option<u32>> {
+        let key = table_oid_key(table);
         let read = || {
-            let Some(row) = view.get(Mirror::TABLE, &table_oid_key(table))? else { return Ok(None) };
+            let Some(row) = view.get(Mirror::TABLE, &key)? else { return Ok(None) };
             Ok(Some(u32::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
         };
-        view.memo().map_or_else(read, |memo| memo.table_oids.get_or_read(table, read))
+        Memo::of_row(view.memo(), Mirror::TABLE, &key, read)
     }
 
     /// The tables that have one of these oids on the source, each with its oid. It reads the oids of all tables.
@@ -153,15 +162,49 @@ impl Mirror {
 
 impl MirroredRelation {
     /// Hands over each row that no patch has replaced.
-    pub fn scan(&self, view: &dyn View, mut take: impl FnMut(&[Option<&str>]) -> SqlResult<()>) -> SqlResult<()> {
+    pub fn scan(&self, view: &dyn View, take: impl FnMut(&[Option<&str>]) -> SqlResult<()>) -> SqlResult<()> {
+        self.scan_pages(view, |_| Ok(true), take)
+    }
+
+    /// Scans the rows that begin with `key`, and reads only their pages. A relation's keys must all have one length.
+    pub fn look_up(
+        &self,
+        key: &[Option<&str>],
+        view: &dyn View,
+        mut take: impl FnMut(&[Option<&str>]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let hash = |row: &[Option<&str>]| xxh3_64(&encode_row(&row[..row.len().min(key.len())]));
+        let wanted = hash(key);
+        let may_have_key = |id| {
+            // Replaced rows count too, since what is remembered must follow from the page alone.
+            let read_hashes = || {
+                let mut hashes = Vec::new();
+                each_row_of_page(id, view, |row| {
+                    hashes.push(hash(row));
+                    Ok(())
+                })?;
+                Ok(Some(Arc::<[u64]>::from(hashes)))
+            };
+            let hashes = Memo::of_row(view.memo(), Mirror::TABLE, &page_key(id), read_hashes)?;
+            Ok(hashes.is_some_and(|hashes| hashes.contains(&wanted)))
+        };
+        self.scan_pages(view, may_have_key, |row| if row.starts_with(key) { take(row) } else { Ok(()) })
+    }
+
+    fn scan_pages(
+        &self,
+        view: &dyn View,
+        is_wanted: impl Fn(PageId) -> SqlResult<bool>,
+        mut take: impl FnMut(&[Option<&str>]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
         let of_patches = self.patches.iter().map(|&(_, count)| count).sum();
         let of_none = repeat_n(None, self.pages.len().checked_sub(of_patches).ok_or(UNREADABLE)?);
         let patches = of_none.chain(self.patches.iter().flat_map(|&(patch, count)| repeat_n(Some(patch), count)));
-        for (id, patch) in self.pages.iter().zip(patches) {
-            let page = view.get(Mirror::TABLE, &page_key(*id))?.ok_or(UNREADABLE)?;
-            let mut rest = &page[..];
-            while !rest.is_empty() {
-                let (row, after): (Vec<Option<&str>>, _) = postcard::take_from_bytes(rest).map_err(|_| UNREADABLE)?;
+        for (&id, patch) in self.pages.iter().zip(patches) {
+            if !is_wanted(id)? {
+                continue;
+            }
+            each_row_of_page(id, view, |row| {
                 let (values, owner) = row.split_at_checked(self.columns.len()).ok_or(UNREADABLE)?;
                 let is_current = match owner {
                     [Some(owner)] if !self.patched.is_empty() => {
@@ -170,14 +213,26 @@ impl MirroredRelation {
                     [] | [_] => true,
                     _ => return Err(UNREADABLE.into()),
                 };
-                if is_current {
-                    take(values)?;
-                }
-                rest = after;
-            }
+                if is_current { take(values) } else { Ok(()) }
+            })?;
         }
         Ok(())
     }
+}
+
+fn each_row_of_page(
+    id: PageId,
+    view: &dyn View,
+    mut take: impl FnMut(&[Option<&str>]) -> SqlResult<()>,
+) -> SqlResult<()> {
+    let page = view.get(Mirror::TABLE, &page_key(id))?.ok_or(UNREADABLE)?;
+    let mut rest = &page[..];
+    while !rest.is_empty() {
+        let (row, after): (Vec<Option<&str>>, _) = postcard::take_from_bytes(rest).map_err(|_| UNREADABLE)?;
+        take(&row)?;
+        rest = after;
+    }
+    Ok(())
 }
 
 pub fn encode_row(row: &[Option<&str>]) -> Vec<u8> {

@@ -29,6 +29,7 @@ mod job_delays;
 mod joining;
 mod kept_copies;
 mod kept_off_elsewhere;
+mod kept_plans;
 mod keys;
 mod large_catalogs;
 mod lasting_exclusions;
