@@ -51,7 +51,9 @@ two seconds in five. A reading took 0.2 to 0.6 s, and the first after a takeover
 with no fault, 1.5 s across a killed decoder and 4.4 s across a paused one. None failed.
 
 The rest was then as long as the reading, and the shards were saved every 2 s. Now the rest is cut to keep a wait within 0.7 s,
-down to half a reading, and each reading is saved.
+down to half a reading, and each reading is saved. A second run, four times oversubscribed, then gave 1.1 s with no fault, 1.2 to 1.7 s
+across a kill, a switchover or a restart, 2.1 s across a failover and 3.4 s across a pause. The aim of 1 s has not been shown.
+The survey still grows with the catalog, and is about half of a reading.
 
 ## The pages in the decoder's catalog
 

@@ -20,14 +20,20 @@ is catching up after an outage, and the next would poll beside any open job. A f
 
 ## Measured
 
-One run of a quick build, on a machine that was two to three times oversubscribed: 5,000 tables, 300 transactions a second,
+One run of a quick build, on a machine that was about four times oversubscribed: 5,000 tables, 300 transactions a second,
 bursts of 50 migrations a second, an open job of 200,000 rows, and a new partition's load. Nothing was copied or refused.
 
 | Fault | Lag under 1 s after | Asks for WAL after | WAL read again |
 |---|--:|--:|--:|
-| Decoder killed | 0.3 s | 0.1 s | 25 MB |
-| Decoder paused | 2.4 s | 1.7 s | 18 MB |
-| Failover, with no migrations after it | 1.1 s | 0.8 s | 6 MB |
+| Decoder killed | 0.4 s | 0.2 s | 26 MB |
+| Decoder paused | 2.1 s | 1.7 s | 20 MB |
+| Source restarts | 0.6 s | 0.3 s | 11 MB |
+| Switchover | 0.4 s | 0.2 s | 1 MB |
+| Failover | 1.0 s | 0.6 s | 6 MB |
+| Both decoders away for 8 s | 3.1 s | 2.1 s | 10 MB |
+
+An earlier run gave 0.3, 2.4 and 1.1 s for the kill, the pause and the failover. After the outage, 1.4 s passed between the
+decoders' start and the first claim. That was not traced.
 
 Restoring the checkpoint and logging in took about 0.15 s. So the standby keeps neither the catalog in memory nor logins:
 that could gain no more at this size, and would double the source's connections.
