@@ -50,8 +50,8 @@ pub struct Catalog {
     /// As replicas have them. Versions share them, since they may name every table.
     pub overrides: Arc<Overrides>,
     pub tables: TableMap<Replicated>,
-    /// Those of the last index that replicas have.
-    pub mirror_pages: BTreeSet<PageId>,
+    /// Those of the last index that replicas have. Versions share them, since there is one for each table or so.
+    pub mirror_pages: Arc<BTreeSet<PageId>>,
     /// Of all the [patches](super::catalog_patch) that have led to this version. Zero before the first.
     #[serde(default)]
     pub history_digest: u64,
@@ -123,6 +123,10 @@ pub struct Replicated {
     /// A file of its key's index that is taken for [broken](crate::broken_keys).
     #[serde(default)]
     pub distrusted_key_file: Option<u32>,
+    /// It may have got its key beside open writers, as when an index is made valid again. Their updates
+    /// then name no old key, and so must not be streamed.
+    #[serde(default)]
+    pub copy_awaits_all_writers: bool,
 }
 
 /// What the replicas hold of a table.
@@ -217,6 +221,7 @@ impl Replicated {
             key_orders: Vec::new(),
             miscounted_key_file: None,
             distrusted_key_file: None,
+            copy_awaits_all_writers: false,
         }
     }
 
@@ -229,6 +234,11 @@ impl Replicated {
     /// Whether replicas have its rows, and only [a count](RangedCopy::recount) keeps readers from them.
     pub fn is_being_recounted(&self) -> bool {
         self.ranged_copy().is_some_and(RangedCopy::is_recount)
+    }
+
+    /// Whether it lacks its rows because it is not published.
+    pub(super) fn is_unpublished(&self) -> bool {
+        self.schema.file.is_some() && self.schema.memberships.is_empty()
     }
 
     /// Whether a clone would take less memory.
@@ -245,6 +255,9 @@ impl Replicated {
     pub fn state(&self) -> TableState {
         match (&self.schema.obstacle, &self.rows) {
             _ if self.transition.is_some() => TableState::Altering,
+            (Some(Obstacle { remedy, .. }), _) if self.schema.awaits_identity => TableState::Copying {
+                reason: format!("the decoder has yet to give it a replica identity; should that last, {remedy}"),
+            },
             (Some(Obstacle { reason, remedy }), _) | (None, Rows::Unfit(Obstacle { reason, remedy })) => {
                 TableState::SetAside { reason: reason.clone(), remedy: remedy.clone() }
             }
