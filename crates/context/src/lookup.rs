@@ -228,6 +228,9 @@ fn find_exactly(
         Found::View(_, query) => request.check(|| Ok(query.source_oid), context, view)?,
         // It is a function on the source, whose rows the mirror has.
         Found::System(_) if name.table == "pg_get_keywords" => Permit::default(),
+        Found::System(_) if name.table == "pg_get_available_extensions" => {
+            context.locale.revoked.check_call("pg_available_extensions", 0).map(|()| Permit::default())?
+        }
         Found::System(_) if NODE_FUNCTIONS.contains(&&*name.table) => {
             context.locale.revoked.check_call(&name.table, 0).map(|()| Permit::default())?
         }

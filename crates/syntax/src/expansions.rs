@@ -18,13 +18,14 @@ use crate::names::{identifier, unparenthesized};
 
 const EXPAND_ARRAY: &str = "_pg_expandarray";
 /// The first [`DOUBLING`] may write an argument out twice.
-const FUNCTIONS: [&str; 12] = [
+const FUNCTIONS: [&str; 13] = [
     EXPAND_ARRAY,
     "_pg_truetypid",
     "_pg_truetypmod",
     "pg_options_to_table",
     "pg_partition_ancestors",
     "pg_get_keywords",
+    "pg_available_extensions",
     "ts_token_type",
     "pg_control_checkpoint",
     "pg_ls_waldir",
@@ -129,6 +130,12 @@ fn same_as_factor(factor: &TableFactor) -> Option<TableFactor> {
     let is_string = |argument: &str| argument.starts_with('\'') && argument.ends_with('\'');
     let sql = match (&*name, &arguments[..], with_ordinality) {
         ("pg_get_keywords", [], false) => format!("pg_catalog.pg_get_keywords AS {table} {}", listed("")),
+        // The mirror has an installed one twice.
+        ("pg_available_extensions", [], false) => format!(
+            "(SELECT DISTINCT ON (name) name::name, default_version, comment
+              FROM pg_catalog.pg_get_available_extensions ORDER BY name) AS {table} {}",
+            listed("")
+        ),
         // These tables have other columns than the functions, so none can be renamed by its place.
         ("pg_control_checkpoint" | "pg_ls_waldir", [], false) | ("pg_stat_statements", [_], false)
             if columns.is_empty() =>

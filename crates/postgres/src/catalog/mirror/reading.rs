@@ -190,6 +190,25 @@ struct ShardReading<'a> {
 }
 
 impl ShardReading<'_> {
+    /// The server's files change with no sign in the catalog. So an extension that is installed is also read with its own row.
+    async fn read_available_extensions(&mut self, in_shard: &str) -> Result<()> {
+        let relation = "pg_catalog.pg_get_available_extensions";
+        self.pages.declare(relation, &["name", "default_version", "comment"]);
+        let installed = format!("SELECT extname FROM pg_extension WHERE oid {in_shard}");
+        let wanted = if self.objects.are_built_in() {
+            "true".into()
+        } else {
+            format!("EXISTS ({installed}) AND name IN ({installed})")
+        };
+        let query = format!(
+            "SELECT name, default_version, comment FROM pg_available_extensions() WHERE {wanted} ORDER BY name"
+        );
+        if !self.read("the available extensions", &query, |pages, row| pages.add(relation, row)).await? {
+            self.pages.give_up(relation);
+        }
+        Ok(())
+    }
+
     /// `relations` are the catalogs that have rows in the shard, each with a query for those.
     async fn run(mut self, relations: Vec<(String, String)>) -> Result<Content> {
         self.pages.begin_shard();
@@ -204,6 +223,7 @@ impl ShardReading<'_> {
             self.read("keywords", "SELECT * FROM pg_get_keywords()", |pages, row| pages.add(keywords, row)).await?;
         }
         let in_shard = self.objects.condition();
+        self.read_available_extensions(&in_shard).await?;
         let answers = include_str!("answers.sql").replace("$IN_SHARD", &in_shard);
         self.has_gaps |= !self.read("the names of some objects", &answers, add_answer).await?;
 

@@ -34,6 +34,18 @@ async fn what_rails_django_and_postgraphile_send_is_answered_by_either_executor(
     sessions.assert_same(&format!("{FORMS}\nSET enable_nestloop = off{FORMS}")).await;
 }
 
+#[tokio::test]
+async fn the_available_extensions_are_the_sources() {
+    let trio = Trio::start("CREATE ROLE ann LOGIN").await;
+    let all = "SELECT * FROM pg_available_extensions ORDER BY name
+               SELECT installed_version IS NOT NULL FROM pg_available_extensions WHERE name = 'citext'";
+    for change in ["SELECT", "CREATE EXTENSION citext", "DROP EXTENSION citext"] {
+        trio.run(change).await;
+        trio.catch_up(&trio.replica).await;
+        trio.sessions_of("ann").await.assert_same(all).await;
+    }
+}
+
 const MEASURES: &str = "
     ALTER DATABASE postgres SET extra_float_digits = 0;
     CREATE TABLE measures (id int PRIMARY KEY, wide float8, narrow real, place point, during int4range);
