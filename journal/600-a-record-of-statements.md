@@ -21,3 +21,15 @@ Now each node has [its own `pg_stat_statements`](../docs/operate.md#statements),
 The source's extension, if it has one, is not shown: its statements did not run here. Its view leads to the node's own.
 
 `EXPLAIN ANALYZE` showed only the time of the report's operators, which left out reading the store. It now has the scans' times and an `Execution Time`.
+
+## The cost
+
+`perf record` of a replica under `pgbench -S` from 8 connections, for 5 s, in a build at opt-level 1 on a busy machine. These are shares of its processor time:
+
+| Protocol | The record's own functions | Every reading of the clock, most of which are the scheduler's and the timers' |
+|---|--:|--:|
+| Prepared | 0.3% | 2.2% |
+| Simple | 0.3% | 2.0% |
+
+Recording adds two or three readings to a statement, so the sum of the columns is more than it costs, apart from library code that the build does not inline.
+Shipped builds with and without it have not been compared.

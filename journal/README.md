@@ -174,6 +174,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [492](492-names-with-two-meanings.md) Names with two meanings, and loops that wait
 - [511](511-four-crates-of-sql.md) Four crates of SQL, and one walk
 - [580](580-a-long-read-gives-up-its-place.md) A long read gives up its place
+- [602](602-checking-queries-and-forwarding.md) Checking an application's queries, and a design for forwarding the rest
 
 ## Memory
 

@@ -15,6 +15,7 @@ mod logging;
 mod machine;
 mod node;
 mod postgres;
+mod queries;
 mod settings;
 mod signals;
 mod verify;

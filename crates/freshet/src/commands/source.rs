@@ -1,5 +1,6 @@
 //! `freshet source check`, `freshet source recopy` and `freshet source remove`
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -12,6 +13,7 @@ use freshet_types::{RefusedColumn, TableState};
 use super::status::Nodes;
 use crate::credentials::{self, CredentialArgs};
 use crate::postgres::{Checked, PostgresArgs};
+use crate::queries::{self, Origin};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -22,7 +24,8 @@ Examples:
 const CHECK_EXAMPLES: &str = "\
 Examples:
   freshet source check --source postgres://app@db.example/orders
-  PGPASSWORD=... freshet source check --source postgres://app@db.example/orders --tables orders,billing.invoices";
+  PGPASSWORD=... freshet source check --source postgres://app@db.example/orders --tables orders,billing.invoices
+  freshet source check --source postgres://app@db.example/orders --queries --replica postgres://app@127.0.0.1:7401/orders";
 
 const RECOPY_EXAMPLES: &str = "\
 Replicas give up the table's rows at once, and queries of it wait or are refused until it has been copied. Other tables
@@ -72,7 +75,25 @@ pub struct CheckArgs {
     running: bool,
 
     #[command(flatten)]
+    queries: QueryArgs,
+
+    #[command(flatten)]
     args: Args,
+}
+
+#[derive(clap::Args)]
+struct QueryArgs {
+    /// Instead, list the queries that --replica would refuse, from the server's pg_stat_statements or a file of SQL
+    #[arg(long, value_name = "FILE", requires = "replica")]
+    queries: Option<Option<PathBuf>>,
+
+    /// A replica of this server, on which the queries are prepared and not run
+    #[arg(long, value_name = "URL", requires = "queries")]
+    replica: Option<String>,
+
+    /// Whose statements to take from pg_stat_statements [default: all but those of the user of --source]
+    #[arg(long, value_name = "ROLE,..", value_delimiter = ',', requires = "queries")]
+    queries_of: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -89,7 +110,14 @@ pub struct RecopyArgs {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Check(CheckArgs { running, args: Args { source, postgres } }) => {
+        Command::Check(CheckArgs { queries: QueryArgs { queries: Some(file), replica, queries_of }, args, .. }) => {
+            let replica = replica.unwrap_or_default().parse().context("cannot use --replica, which takes a URL")?;
+            let origin = file.as_deref().map_or(Origin::Recorded(&queries_of), Origin::File);
+            let report = queries::check(&args.postgres.source(&args.source)?.server, &replica, origin).await?;
+            print!("{report}");
+            report.outcome()?;
+        }
+        Command::Check(CheckArgs { running, args: Args { source, postgres }, .. }) => {
             let Checked { source, choice, tables } = postgres.check(&source).await?;
             let (ready, set_aside): (Vec<_>, Vec<_>) = tables.iter().partition(|(_, obstacle)| obstacle.is_none());
             let free = if running { Ok(()) } else { freshet_postgres::check_is_free(&source).await };

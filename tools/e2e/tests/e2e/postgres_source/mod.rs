@@ -63,6 +63,7 @@ mod positions;
 mod promises;
 mod protections;
 mod published_tables;
+mod query_checks;
 mod random;
 mod ranged_copies;
 mod rare_queries;

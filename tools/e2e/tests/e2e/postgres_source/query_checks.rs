@@ -1,0 +1,92 @@
+//! `freshet source check --queries`.
+
+use std::process::Command;
+
+use super::Trio;
+use crate::harness::{assert_mentions, connect, error_of, freshet, output_of, sql};
+
+const SHOP: &str = "
+    CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE secrets (id int PRIMARY KEY); CREATE SEQUENCE tickets;
+    CREATE TABLE orders (id int PRIMARY KEY, note text, placed timestamptz, mood mood); INSERT INTO orders VALUES (1, '<a/>', now(), 'glad');
+    CREATE ROLE ann LOGIN; GRANT ALL ON orders TO ann; CREATE ROLE bob LOGIN;";
+
+fn check(trio: &Trio, source: &str) -> Command {
+    let mut command = freshet();
+    command.args(["source", "check", "--source", source, "--replica", &trio.replica.url(), "--queries"]);
+    command
+}
+
+/// What it prints, when it fails.
+fn findings(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[tokio::test]
+async fn a_files_queries_are_listed_by_calls_if_refused_and_none_is_run() {
+    let trio = Trio::start_with(SHOP, &["--exclude", "secrets"]).await;
+    trio.assert_returns("orders").await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let check_file = |script: &str| {
+        std::fs::write(&file, script).unwrap();
+        let mut command = check(&trio, &trio.postgres.url());
+        command.arg(file.path());
+        command
+    };
+    let accepted = "SELECT note FROM orders WHERE id = 1; select note from orders where id = 2; -- the same
+                    /* a report */ (SELECT stddev(id) FROM orders WHERE mood = $1 AND placed < $2);
+                    DELETE FROM orders; WITH gone AS (DELETE FROM orders RETURNING id) SELECT * FROM gone;";
+    assert_eq!(
+        output_of(&mut check_file(accepted)),
+        "The replica accepts 2 of 2 queries, with 3 of 3 calls.\nWrites and commands, which were left out: 2\n"
+    );
+    let refused =
+        "TABLE secrets; SELECT xpath('hush', note::xml) FROM orders; SELECT xpath('/b', note::xml) FROM orders;
+                   SELECT nothing FROM orders; SELECT setval('tickets', 9)";
+    let found = findings(&mut check_file(&format!("{accepted}{refused}")));
+    let in_order = [
+        "2  SELECT xpath($1, note::xml) FROM orders\n              0A000: ",
+        "1  TABLE secrets",
+        "not checked",
+        "42703",
+    ];
+    assert_mentions(&found, &in_order);
+    assert!(in_order.map(|it| found.find(it)).is_sorted() && !found.contains("hush"), "{found}");
+    assert_eq!(trio.run("SELECT count(*), (SELECT is_called FROM tickets) FROM orders").await, ["1|f"]);
+
+    assert_mentions(&error_of(&mut check_file("BEGIN")), &["no query was checked"]);
+    assert_mentions(&error_of(&mut check(&trio, &trio.postgres.url())), &["lacks pg_stat_statements"]);
+    let source = trio.postgres.url();
+    let of_itself = ["source", "check", "--queries", "--source", &source, "--replica", &source];
+    assert_mentions(&error_of(freshet().args(of_itself)), &["is not a replica"]);
+}
+
+#[tokio::test]
+async fn the_sources_record_is_checked_without_freshets_own_queries() {
+    let mut trio =
+        Trio::start(&format!("{SHOP} CREATE SCHEMA \"My Tools\"; GRANT USAGE ON SCHEMA \"My Tools\" TO bob")).await;
+    trio.assert_returns("orders").await;
+    trio.postgres.restart_with("shared_preload_libraries=pg_stat_statements").await;
+    trio.run("CREATE EXTENSION pg_stat_statements SCHEMA \"My Tools\"").await;
+    trio.catch_up(&trio.replica).await;
+    let as_role = |role: &str| trio.postgres.url().replace("freshet@", &format!("{role}@"));
+    let ann = connect(&as_role("ann")).await.unwrap();
+    let recent = "SELECT extract(year FROM placed) FROM orders WHERE placed > now() - interval '1 day' AND id = 1;";
+    sql(
+        &ann,
+        &format!(
+            "{} UPDATE orders SET id = 1; SELECT cursor_to_xmlschema(NULL, true, true, note) FROM orders",
+            recent.repeat(3)
+        ),
+    )
+    .await;
+    assert_mentions(
+        &findings(&mut check(&trio, &trio.postgres.url())),
+        &["accepts 1 of 2 queries, with 3 of 4 calls", "1  SELECT cursor_to_xmlschema(", "left out: 1"],
+    );
+    assert_mentions(
+        &findings(check(&trio, &as_role("bob")).args(["--queries-of", "ann"])),
+        &["accepts 0 of 0", "granted pg_read_all_stats: 3"],
+    );
+}
