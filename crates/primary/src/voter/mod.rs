@@ -69,14 +69,17 @@ enum Role {
 impl Voter {
     /// Returns at once. A fault that the voter cannot mend by itself halts the node.
     pub fn start(env: &Env, options: PrimaryOptions, peers: Box<dyn Listener>) -> Result<Voter, Fault> {
-        let (mut voter, _) = Voter::launch(env, options, Some(peers.address()));
+        // The receiver goes first, or a fault that came at once would be sent to it and lost.
+        let (nobody, _) = oneshot::channel();
+        let mut voter = Voter::launch(env, options, Some(peers.address()), nobody);
         voter.peers = Some(peer::serve(env, peers, voter.node.clone()));
         Ok(voter)
     }
 
     /// A lone voter that no other node can reach. Returns once it leads.
     pub(crate) async fn start_alone(env: &Env, options: PrimaryOptions) -> Result<(Voter, Primary), Fault> {
-        let (voter, fault) = Voter::launch(env, options, None);
+        let (report, fault) = oneshot::channel();
+        let voter = Voter::launch(env, options, None, report);
         let mut role = voter.node.role.subscribe();
         tokio::select! {
             biased;
@@ -87,8 +90,8 @@ impl Voter {
         Ok((voter, primary))
     }
 
-    /// A fault goes to the receiver for as long as that is kept, and halts the node after.
-    fn launch(env: &Env, options: PrimaryOptions, address: Option<String>) -> (Voter, oneshot::Receiver<Fault>) {
+    /// A fault goes to `report` for as long as its receiver is kept, and halts the node after.
+    fn launch(env: &Env, options: PrimaryOptions, address: Option<String>, report: oneshot::Sender<Fault>) -> Voter {
         let (is_reachable, listening_at) = (address.is_some(), address.unwrap_or("nowhere".into()));
         let group = GroupOptions {
             listening_at: listening_at.clone(),
@@ -111,9 +114,9 @@ impl Voter {
             totals: Mutex::default(),
             stopping: CancellationToken::new(),
         });
-        let (lifecycle, (report, reported)) = (Lifecycle::new(node.clone(), is_reachable), oneshot::channel());
+        let lifecycle = Lifecycle::new(node.clone(), is_reachable);
         let running = async move { lifecycle.run().await.or_else(|fault| report.send(fault)) };
-        (Voter { node, peers: None, lifecycle: env.spawn("voter", Priority::Normal, running) }, reported)
+        Voter { node, peers: None, lifecycle: env.spawn("voter", Priority::Normal, running) }
     }
 
     pub fn sessions(&self) -> Arc<dyn Sessions> {
