@@ -247,7 +247,7 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
-            Phase::Streaming => self.status.late_standby.cause(),
+            Phase::Streaming => self.status.late_standby.cause().or_else(|| self.status.slot.nears_servers_cap()),
         };
         status.duty = match &followed {
             Some(_) => Some(Duty::Standby),
@@ -472,7 +472,7 @@ impl Node {
             loop {
                 if let Ok(source) = choose_host(&self.source).await {
                     let Err(_) =
-                        prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.slot, None, None).await;
+                        prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.slot, None, false).await;
                 }
                 self.limit_wal(witness).await;
                 sleep(SETUP_PAUSE_MIN).await;
