@@ -38,5 +38,6 @@ A table with `REPLICA IDENTITY FULL` and no key has no balance, and is copied.
 
 ## What is left
 
-An index that is not the key's leaves no trace if it is first marked and then dropped in one transaction, or between two polls. PostgreSQL 19's `REPACK` needs no index, and
+An index leaves no trace if it is made, used and dropped in one transaction, or between two polls. Such an index is sound, so only the transaction's own rows are at risk.
+An older one that is dropped unseen has the table counted, unless that has no key or is truncated too. PostgreSQL 19's `REPACK` needs no index, and
 was not tried after a rollback.

@@ -50,7 +50,12 @@ impl Clustering {
         }
     }
 
-    /// Whether `CLUSTER` may have run between this state and a later one.
+    /// Whether a later state lacks one of these indexes, which may have been marked meanwhile.
+    pub fn loses_an_index_until(&self, later: &Clustering) -> bool {
+        self.writers.iter().any(|old| later.writers.iter().all(|new| new.0 != old.0))
+    }
+
+    /// Whether `CLUSTER` may have run, by an index that stays, between this state and a later one.
     pub fn may_have_run_until(&self, later: &Clustering) -> bool {
         let is_rewritten = |old: &(Oid, SourceXid)| later.writers.iter().any(|new| new.0 == old.0 && new.1 != old.1);
         self.has_marked_index || later.has_marked_index || self.writers.iter().any(is_rewritten)

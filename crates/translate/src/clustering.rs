@@ -7,8 +7,8 @@
 //!   (`rewrite_heap_dead_tuple` takes the row for as dead as its successor).
 //!
 //! `CLUSTER` marks its index (`mark_index_clustered`), and only another write of that index's row
-//! takes the mark away. So a rewrite was no `CLUSTER` by any index that the table has, if none is
-//! marked and no index's row has changed. After any other, readers wait for a
+//! takes the mark away. So a rewrite was no `CLUSTER` by any index that the table had, if none is
+//! marked and no index's row has changed or gone. After any other, readers wait for a
 //! [count](crate::copies::RangedCopy::recount), and a replica that has more rows asks for a copy.
 //! That costs the source one scan of the table, and sends no rows.
 
@@ -20,32 +20,42 @@ use crate::catalog_change::{Object, RowsAfter};
 use crate::pgoutput::Oid;
 use crate::schema::TableSchema;
 
+/// Why a rewrite may have been `CLUSTER`.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sign {
+    /// Only that an index has gone. Loaders drop those around a `TRUNCATE`, which a polled catalog
+    /// shows as a rewrite too. So the count is called off if the stream brings one.
+    LostIndex,
+    Other,
+}
+
 /// The tables that must be counted once a change of these `objects` has been applied to the `known` ones.
-pub(crate) fn tables_to_count(known: &Catalog, objects: &[Object]) -> Vec<Oid> {
-    let (mut rewritten, mut later_paths) = (Vec::new(), FxHashMap::default());
+pub(crate) fn tables_to_count(known: &Catalog, objects: &[Object]) -> Vec<(Oid, Sign)> {
+    let mut later_paths = FxHashMap::default();
     for object in objects {
-        match object {
-            Object::Table { schema, rows: RowsAfter::Kept } => {
-                let Some(table) = known.tables.get(&schema.oid).filter(|it| it.schema.file != schema.file) else {
-                    continue;
-                };
-                // The key's former index may have been marked, and a count may have read the former file.
-                let key_index = |schema: &TableSchema| schema.key_history.index.map(|index| index.oid);
-                let has_other_key = key_index(&table.schema) != key_index(schema);
-                rewritten.push((schema.oid, has_other_key || table.is_being_recounted()));
-            }
-            // `VACUUM FULL` runs in no transaction that loads a table.
-            Object::Table { schema, rows: RowsAfter::Follow(rows) } if rows.is_moved => {
-                rewritten.push((schema.oid, !schema.key.is_empty()));
-            }
-            Object::AccessPaths(oid, paths) => _ = later_paths.insert(*oid, paths),
-            _ => {}
+        if let Object::AccessPaths(oid, paths) = object {
+            later_paths.insert(*oid, &paths.clustering);
         }
     }
-    let may_be_clustered = |oid: &Oid| {
-        let none = Clustering::default();
-        let before = known.tables.get(oid).map_or(&none, |table| &table.access_paths.clustering);
-        before.may_have_run_until(later_paths.get(oid).map_or(before, |paths| &paths.clustering))
+    let to_count = |object: &Object| {
+        let Object::Table { schema, rows } = object else { return None };
+        let (table, has_key, none) = (known.tables.get(&schema.oid), !schema.key.is_empty(), Clustering::default());
+        let is_due = match rows {
+            // A count that is under way may have read the former file.
+            RowsAfter::Kept => table.filter(|table| table.schema.file != schema.file)?.is_being_recounted(),
+            // `VACUUM FULL` runs in no transaction that loads a table.
+            RowsAfter::Follow(rows) if rows.is_moved => has_key,
+            _ => return None,
+        };
+        let before = table.map_or(&none, |table| &table.access_paths.clustering);
+        let later = later_paths.get(&schema.oid).copied().unwrap_or(before);
+        let key_index = |schema: &TableSchema| schema.key_history.index.map(|index| index.oid);
+        let has_other_key = table.is_some_and(|table| key_index(&table.schema) != key_index(schema));
+        if is_due || has_other_key || before.may_have_run_until(later) {
+            return Some((schema.oid, Sign::Other));
+        }
+        // A table with no key is copied instead, and that cannot be called off.
+        (has_key && before.loses_an_index_until(later)).then_some((schema.oid, Sign::LostIndex))
     };
-    rewritten.into_iter().filter(|(oid, is_due)| *is_due || may_be_clustered(oid)).map(|(oid, _)| oid).collect()
+    objects.iter().filter_map(to_count).collect()
 }

@@ -32,7 +32,7 @@ use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
 use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
 use super::changing_rights::ChangingRights;
-use super::clustering;
+use super::clustering::{self, Sign};
 use super::copies::{Counts, Filling, Lack, RangedCopy};
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::{ColumnNumber, MISSING_BYTES_MAX, Obstacle, TableSchema};
@@ -50,6 +50,8 @@ pub struct Tables {
     /// Those that have one snapshot.
     copies: FxHashMap<Oid, TableCopy>,
     pub counts: Counts,
+    /// Why this session has begun each [recount](clustering).
+    recounts: FxHashMap<Oid, Sign>,
     /// The tables whose next copies must have one snapshot, because ranges have failed.
     unfit_for_ranges: FxHashSet<Oid>,
     /// The ids that these tables' next copies will fill.
@@ -84,6 +86,7 @@ impl Default for Tables {
         Tables {
             copies,
             counts: Counts::default(),
+            recounts: FxHashMap::default(),
             unfit_for_ranges: FxHashSet::default(),
             coming_copies,
             unwritten,
@@ -119,21 +122,34 @@ impl Tables {
             }
             Place::InTransaction { .. } => self.change_at_once(log, objects),
         }
-        clustered.into_iter().for_each(|oid| self.recount(log, oid));
+        clustered.into_iter().for_each(|(oid, sign)| self.recount(log, oid, sign));
     }
 
     /// Keeps readers from a table that [may have lost rows](clustering) until the source has counted it.
-    pub(super) fn recount(&mut self, log: &mut Sequencer, oid: Oid) {
+    fn recount(&mut self, log: &mut Sequencer, oid: Oid, sign: Sign) {
         let table = table_mut(log, oid);
         let has_rows = table.rows == Rows::Current || table.is_being_recounted();
         if has_rows && !table.schema.key.is_empty() {
             table.rows = Rows::Stale("CLUSTER may have rewritten it, so its rows must be counted".into());
             table.filling = Some(Filling::InRanges(RangedCopy::recount().into()));
+            self.recounts.insert(oid, sign);
             self.counts.end(oid);
             self.has_news = true;
         } else if has_rows || table.filling.is_some() {
             self.recopy(log, oid, "CLUSTER may have rewritten it".into());
         }
+    }
+
+    /// The committing transaction has truncated a table that is being recounted, and its later rows have this id.
+    pub(super) fn truncate_recounted(&mut self, log: &mut Sequencer, oid: Oid, id: TableId) {
+        let table = table_mut(log, oid);
+        table.id = id;
+        if self.recounts.remove(&oid) != Some(Sign::LostIndex) {
+            return self.recount(log, oid, Sign::Other);
+        }
+        (table.rows, table.filling) = (Rows::Current, None);
+        self.counts.end(oid);
+        self.has_news = true;
     }
 
     fn change_at_once(&mut self, log: &mut Sequencer, mut objects: Vec<Object>) {
@@ -615,6 +631,7 @@ impl Tables {
         assert!(table.filling.take().is_some(), "only a copy that is under way is finished");
         table.rows = Rows::Current;
         if is_recount {
+            self.recounts.remove(&oid);
             return info!("the source has counted table {}", table.schema.name());
         }
         if std::mem::take(&mut table.tries_among_all) == 0 {

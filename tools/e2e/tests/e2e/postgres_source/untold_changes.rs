@@ -140,6 +140,7 @@ async fn a_column_that_is_dropped_after_a_rewrite_has_toasted_its_default_leaves
 async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
     let others = "CREATE TABLE unmarked (LIKE orders INCLUDING ALL); CREATE INDEX by_note ON unmarked (note);
         CREATE TABLE reloaded (LIKE orders INCLUDING ALL);
+        CREATE TABLE unindexed (LIKE orders INCLUDING ALL); CREATE INDEX passing ON unindexed (note);
         CREATE TABLE keyless (LIKE orders); ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX by_id ON keyless (id);";
     let trio = Trio::start(&format!("{ORDERS} {others} INSERT INTO orders VALUES (0)")).await;
     if reads_wal() {
@@ -149,6 +150,7 @@ async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
         ("orders", "", "orders_pkey", ""),
         ("unmarked", "", "by_note", "ALTER TABLE unmarked SET WITHOUT CLUSTER"),
         ("reloaded", "TRUNCATE reloaded", "reloaded_pkey", "INSERT INTO reloaded VALUES (11)"),
+        ("unindexed", "", "passing", "DROP INDEX passing"),
         ("keyless", "", "by_id", ""),
     ] {
         trio.assert_returns(table).await;
@@ -168,13 +170,16 @@ async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
 #[tokio::test]
 async fn a_cluster_that_loses_nothing_costs_a_count_and_no_copy() {
     const COUNTED: &str = "the source has counted table orders";
-    let mut trio = Trio::start(&format!("{ORDERS} {}", many_orders(1))).await;
+    let index = "CREATE INDEX by_note ON orders (note)";
+    let mut trio = Trio::start(&format!("{ORDERS} {index}")).await;
     trio.assert_returns("orders").await;
     if reads_wal() {
         wait_for_log(&trio.decoder, "from the WAL from now on").await;
     }
-    trio.run("VACUUM FULL orders").await;
-    trio.assert_returns("orders").await;
+    for other in [&format!("DROP INDEX by_note; TRUNCATE orders; {} {index}", many_orders(1)), "VACUUM FULL orders"] {
+        trio.run(other).await;
+        trio.assert_returns("orders").await;
+    }
     assert!(!trio.decoder.log().contains(COUNTED));
 
     // Some of these commit before the count's snapshot, and some after it.
