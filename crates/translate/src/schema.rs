@@ -65,6 +65,9 @@ pub struct TableSchema {
     pub is_materialized_view: bool,
     #[serde(default)]
     pub key_history: KeyHistory,
+    /// Its obstacle is the lack of a replica identity, which the decoder is about to give it.
+    #[serde(default)]
+    pub awaits_identity: bool,
 }
 
 /// What it takes to tell whether a table's unique indexes have been enforced all the time.
@@ -266,6 +269,11 @@ impl TableSchema {
         self.key_history.index.zip(later.key_history.index).is_some_and(|(old, new)| old.is_edited_in(new))
             || doubted(later).is_some() && doubted(later) != doubted(self)
             || doubted(self).is_some() && self.key_history.index != later.key_history.index
+    }
+
+    /// Whether a later schema has a key that this one lacks.
+    pub fn gains_key_in(&self, later: &TableSchema) -> bool {
+        !later.key.is_empty() && later.key != self.key
     }
 
     pub fn stays_published_until(&self, later: &TableSchema) -> bool {

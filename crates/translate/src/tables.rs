@@ -35,7 +35,7 @@ use super::changing_rights::ChangingRights;
 use super::clustering::{self, Sign};
 use super::copies::{Counts, Filling, Lack, RangedCopy};
 use super::pgoutput::{Oid, SourceXid};
-use super::schema::{ColumnNumber, MISSING_BYTES_MAX, Obstacle, TableSchema};
+use super::schema::{ColumnNumber, FileId, MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::Sequencer;
 use super::snapshot::CopySnapshot;
 use super::transaction::Transaction;
@@ -52,13 +52,17 @@ pub struct Tables {
     pub counts: Counts,
     /// Why this session has begun each [recount](clustering).
     recounts: FxHashMap<Oid, Sign>,
+    /// The files that this session has seen created, and into which no commit has put a row, with their tables' ids.
+    pub(super) empty_files: FxHashMap<FileId, TableId>,
+    /// The tables that the committing transaction has given a key, under a lock that kept writers out.
+    pub(super) keyed_under_lock: FxHashSet<Oid>,
     /// The tables whose next copies must have one snapshot, because ranges have failed.
     unfit_for_ranges: FxHashSet<Oid>,
     /// The ids that these tables' next copies will fill.
     coming_copies: FxHashMap<Oid, TableId>,
     /// The unfit tables that nobody has written since their last copy began, which would fail again.
     unwritten: FxHashSet<Oid>,
-    /// New partitions that were published through their parent from the start, so that no change has gone unsent.
+    /// New partitions that were published through their parent as they were attached, so that no open writer has gone unsent.
     published_from_birth: FxHashSet<Oid>,
     /// The tables in transition, by their [replaced indexes](replaced_index). `None` until it is next needed.
     replaced_indexes: Option<FxHashMap<Oid, Oid>>,
@@ -87,6 +91,8 @@ impl Default for Tables {
             copies,
             counts: Counts::default(),
             recounts: FxHashMap::default(),
+            empty_files: FxHashMap::default(),
+            keyed_under_lock: FxHashSet::default(),
             unfit_for_ranges: FxHashSet::default(),
             coming_copies,
             unwritten,
@@ -213,6 +219,7 @@ impl Tables {
         let table = table_mut(log, oid);
         let has_ranges = table.ranged_copy().is_some_and(|copy| !copy.is_recount());
         let are_ranges_void = has_ranges && table.schema.file != schema.file;
+        table.copy_awaits_all_writers |= !self.keyed_under_lock.remove(&oid) && table.schema.gains_key_in(&schema);
         let doubt = match rows {
             RowsAfter::Kept => adopt(table, schema, are_ranges_void.then(|| "it was rewritten during a copy".into())),
             RowsAfter::Unknown(reason) => adopt(table, schema, Some(reason)),
@@ -232,13 +239,15 @@ impl Tables {
         self.published_from_birth.remove(&oid);
         let table = table_mut(log, oid);
         (table.id, table.rows, table.missing) = (new_rows.id, Rows::Current, missing);
+        table.copy_awaits_all_writers = false;
         self.has_news |= std::mem::take(&mut table.tries_among_all) > 0;
         Ok(())
     }
 
     fn begin_change(&mut self, log: &mut Sequencer, objects: Vec<Object>, until: Lsn) {
         self.next_end = self.next_end.min(until);
-        self.note_new_partitions(log, &objects);
+        let attached = newly_attached(log, &objects);
+        self.published_from_birth.extend(attached.iter().filter(|child| !log.catalog().tables.contains_key(child)));
         for object in objects {
             match object {
                 Object::Table { schema, rows } => self.begin_transition(log, schema.oid, Some(*schema), rows, until),
@@ -255,6 +264,13 @@ impl Tables {
             }
             log.put_away_columns();
         }
+        // `ATTACH PARTITION` has waited for the earlier writers of a table that was made before it.
+        let awaits_first_rows = |table: &Replicated| {
+            let has_kept_name = table.held_name() == Some(table.schema.name());
+            table.schema.storage.is_none() && table.rows != Rows::Current && table.filling.is_none() && has_kept_name
+        };
+        let older = attached.into_iter().filter(|child| log.catalog().tables.get(child).is_some_and(awaits_first_rows));
+        self.published_from_birth.extend(older);
     }
 
     /// The stream is at `lsn` in the source's WAL, and every change that may lie before it has been applied.
@@ -289,19 +305,6 @@ impl Tables {
             .map_or_else(|| Overrides::clone(&log.catalog().overrides), |(_, coming)| coming);
         self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..coming }));
         log.overrides_mut().may_lack_tables = true;
-    }
-
-    fn note_new_partitions(&mut self, log: &Sequencer, objects: &[Object]) {
-        let known = &log.catalog().tables;
-        for object in objects {
-            if let Object::Table { schema: parent, .. } = object
-                && parent.file.is_none()
-                && known.get(&parent.oid).is_some_and(|known| known.schema.stays_published_until(parent))
-            {
-                let children = parent.children.iter().map(|&(child, _)| child);
-                self.published_from_birth.extend(children.filter(|child| !known.contains_key(child)));
-            }
-        }
     }
 
     /// Leaves the table the access paths that hold throughout a change. It gets the rest at `until`.
@@ -418,6 +421,25 @@ impl Tables {
         if let Some(id) = unsure.map(|_| log.catalog().tables[&oid].id).or(self.coming_copies.get(&oid).copied()) {
             writer.hold(oid, id);
         }
+    }
+
+    /// The same for the physical WAL. If the table awaits a copy, that begins here, in ranges, so
+    /// that it gets all of the writer's rows and need not wait for its end.
+    #[inline]
+    pub(super) fn note_writer_in_wal(&mut self, log: &mut Sequencer, oid: Oid, writer: &mut Transaction) {
+        if writer.written.contains(&oid) {
+            return;
+        }
+        let table = log
+            .catalog()
+            .tables
+            .get(&oid)
+            .filter(|it| matches!(it.rows, Rows::Stale(_)) && !it.copy_awaits_all_writers);
+        if table.is_some_and(|table| self.awaits_copy(log, table) && self.may_copy_in_ranges(table)) {
+            self.begin_ranges(log, oid);
+            self.has_news = true;
+        }
+        self.note_writer(log, oid, writer);
     }
 
     /// The table and the id that this transaction's rows go to, unless they are left out.
@@ -585,9 +607,9 @@ impl Tables {
         has_key && table.transition.is_none() && !is_unfit
     }
 
-    /// Gives the table a new id, to which all its changes go from now on. The stream must have passed
-    /// the ends of those who were writing it when it came to need a copy. Nothing may be read until
-    /// those who are writing it now have ended too.
+    /// Gives the table a new id, to which all its changes go from now on. With `pgoutput`, the stream must have
+    /// passed the ends of those who were writing it when it came to need a copy. Nothing may be read
+    /// until those have ended too whose rows have been left out so far.
     pub fn begin_ranges(&mut self, log: &mut Sequencer, oid: Oid) {
         self.coming_copies.remove(&oid);
         self.published_from_birth.remove(&oid);
@@ -629,7 +651,7 @@ impl Tables {
         let table = table_mut(log, oid);
         let is_recount = table.is_being_recounted();
         assert!(table.filling.take().is_some(), "only a copy that is under way is finished");
-        table.rows = Rows::Current;
+        (table.rows, table.copy_awaits_all_writers) = (Rows::Current, false);
         if is_recount {
             self.recounts.remove(&oid);
             return info!("the source has counted table {}", table.schema.name());
@@ -684,6 +706,22 @@ impl Tables {
         self.unwritten.remove(&oid);
         self.give_up_rows(log, oid, Rows::Stale(reason));
     }
+}
+
+/// The partitions that a change gives to parents which have been published all the while.
+fn newly_attached(log: &Sequencer, objects: &[Object]) -> Vec<Oid> {
+    let (tables, mut attached) = (&log.catalog().tables, Vec::new());
+    for object in objects {
+        if let Object::Table { schema: parent, .. } = object
+            && parent.file.is_none()
+            && let Some(known) = tables.get(&parent.oid).filter(|known| known.schema.stays_published_until(parent))
+        {
+            let former = FxHashSet::from_iter(known.schema.children.iter().map(|&(child, _)| child));
+            let children = parent.children.iter().map(|&(child, _)| child);
+            attached.extend(children.filter(|child| !former.contains(child) || !tables.contains_key(child)));
+        }
+    }
+    attached
 }
 
 /// Has the definitions that an earlier release sent go out again, if they lack excluded columns' names.
@@ -760,6 +798,7 @@ pub(super) fn table_mut(log: &mut Sequencer, oid: Oid) -> &mut Replicated {
 pub fn report(table: &Replicated) {
     let name = table.schema.name();
     match (&table.schema.obstacle, &table.rows) {
+        _ if table.schema.awaits_identity => info!("table {name} will be copied, once it has a replica identity"),
         (Some(Obstacle { reason, remedy }), _) | (None, Rows::Unfit(Obstacle { reason, remedy })) => {
             warn!("table {name} is set aside, because {reason}; {remedy}");
         }

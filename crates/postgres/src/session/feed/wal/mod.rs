@@ -16,6 +16,7 @@ use checkpointer::Checkpointer;
 use flood::{FloodWatch, Migrating};
 use freshet_env::{Priority, Task};
 use freshet_translate::following::Feeder;
+use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::{Awaited, Resumed, ResumingJobs, Slicer, Translator, WalFormat, WalLane, WalNeed, WalReader};
 use freshet_types::{Lsn, SourcePosition};
 use futures::TryFutureExt;
@@ -184,6 +185,10 @@ impl Feed for WalFeed {
 
     fn has_unread(&self) -> bool {
         !self.slicer.is_empty()
+    }
+
+    fn may_have_missed(&self, table: Oid, writer: SourceXid, translator: &Translator) -> bool {
+        self.reader.may_have_missed(table, writer, translator)
     }
 
     fn note_current(&mut self, at: Instant) {
