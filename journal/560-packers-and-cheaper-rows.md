@@ -22,7 +22,7 @@ Property tests hold each direct field against the general parser: 440,000 values
 ## Figures
 
 Microseconds of processor time a row, from each thread's `schedstat`, while a decoder drains the same backlog of PostgreSQL 15 with its replica paused.
-Every row was then checked. These are single runs of the quick build with the decoder's crates optimised, on a machine with three to six runnable threads for each core.
+Every row was then checked. These are single runs of the quick build with the decoder's crates optimised, on a machine with two to seven runnable threads for each core.
 The translator's thread includes about 0.25 s of starting a session.
 
 | Shape, rows | Before: translator + node | Step 1: translator + packers + node | Step 2 |
