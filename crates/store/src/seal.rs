@@ -56,7 +56,7 @@ impl Store {
                 continue;
             }
             sort(&mut versions);
-            let named = vec![manifest.write(table, None, &versions)?];
+            let named = vec![manifest.list_if_deep(manifest.write(table, None, &versions)?, &versions)];
             manifest.edit(&*shared.engine.rows, table, Edit { named, ..Edit::default() })?;
             shared.engine.sealed.fetch_add(1, Ordering::Relaxed);
             shared.indexes.note_sealed(table);

@@ -55,7 +55,9 @@ pub async fn keep_indexing(env: Env, access: TaskAccess) -> Result<(), Fault> {
                 let spawn = |name, priority, queue: &Arc<Queue>, work| {
                     env.spawn(name, priority, keep_working(access.clone(), queue.clone(), work))
                 };
-                workers.push(spawn("index-sheets", Priority::Staging, &indexes.for_sheets, Work::Sheets));
+                // Whatever these leave undone falls to probes, at a higher cost, which would then starve them further.
+                let sheet_writer = |_| spawn("index-sheets", Priority::Normal, &indexes.for_sheets, Work::Sheets);
+                workers.extend((0..indexes.budget.sheet_writers).map(sheet_writer));
                 workers.push(spawn("index-merges", Priority::Bulk, &indexes.for_merges, Work::Merges));
                 // Queries that lack a run scan instead, and would starve a builder that gave way to them.
                 let builder = |_| spawn("index-runs", Priority::Staging, &indexes.for_runs, Work::Runs);
@@ -84,12 +86,14 @@ fn visit(Shared { indexes, .. }: &Shared, after: TableId) -> TableId {
 
 async fn keep_working(access: TaskAccess, queue: Arc<Queue>, work: Work) -> Result<(), Fault> {
     loop {
-        let table = queue.pop().await;
+        let turn = queue.pop(matches!(work, Work::Sheets)).await;
+        let table = turn.table;
         let has_worked = match work {
             Work::Sheets => access.with(|shared| sheets::step(shared, table)),
             Work::Runs => access.with(|shared| runs::step(shared, table)),
             Work::Merges => merges::step(&access, table).await,
         };
+        drop(turn);
         match tolerate(has_worked)? {
             Some(true) => queue.push(table),
             Some(false) => {}

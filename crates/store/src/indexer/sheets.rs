@@ -8,7 +8,7 @@
 //! | A visibility map is made | Probes have checked as many versions without one as it has keys to take |
 //!
 //! So each piece of work is paid for by writes or by probes, and neither costs more as time goes on.
-//! One task does all this. Others only ever drop a table's state, and the work is then discarded.
+//! One task at a time does this for a table. Others only ever drop a table's state, and the work is then discarded.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -14,6 +14,7 @@ const LOGS_BYTES_MAX: u64 = 128 << 20;
 const ONE_LOG_BYTES_MAX: u64 = 2 << 20;
 const SORTER_BYTES_MAX: u64 = 12 << 20;
 const BUILDERS_MAX: u64 = 6;
+const SHEET_WRITERS_MAX: u64 = 3;
 
 /// The shares of a store's memory, in bytes.
 #[derive(Clone, Copy)]
@@ -28,6 +29,8 @@ pub struct Budget {
     pub sorter_bytes: usize,
     /// How many threads make runs of segments.
     pub builders: usize,
+    /// How many make sheets, each for another table.
+    pub sheet_writers: usize,
     /// What is left of the store's memory.
     pub rest_bytes: u64,
 }
@@ -37,8 +40,9 @@ impl Budget {
     pub fn new(memory_bytes: u64) -> Budget {
         let (cache_bytes, building_bytes) = (memory_bytes / CACHE_SHARE, memory_bytes / BUILDING_SHARE);
         let logs_bytes = (memory_bytes / LOGS_SHARE).clamp(WORKING_BYTES_MIN, LOGS_BYTES_MAX);
-        // One more thread makes sheets, and one probe may be making a run.
-        let threads = (building_bytes / (2 * SORTER_BYTES_MAX)).clamp(3, BUILDERS_MAX + 2);
+        // Beside builders and writers of sheets, one probe may be making a run.
+        let threads = (building_bytes / (2 * SORTER_BYTES_MAX)).clamp(3, BUILDERS_MAX + SHEET_WRITERS_MAX + 1);
+        let sheet_writers = threads / 3;
         let sorter_bytes = (building_bytes / (2 * threads)).clamp(WORKING_BYTES_MIN, SORTER_BYTES_MAX);
         Budget {
             cache_bytes: cache_bytes - cache_bytes / MARKS_SHARE,
@@ -46,7 +50,8 @@ impl Budget {
             logs_bytes: logs_bytes as usize,
             one_log_bytes: (logs_bytes / 8).min(ONE_LOG_BYTES_MAX) as usize,
             sorter_bytes: sorter_bytes as usize,
-            builders: threads as usize - 2,
+            builders: (threads - sheet_writers - 1) as usize,
+            sheet_writers: sheet_writers as usize,
             rest_bytes: memory_bytes.saturating_sub(cache_bytes + 2 * logs_bytes + 2 * threads * sorter_bytes),
         }
     }

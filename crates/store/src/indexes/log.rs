@@ -41,6 +41,8 @@ pub struct Log {
     keys: RwLock<HashedKeys>,
     /// One for each index of the list.
     sorted: Vec<RwLock<SortedLog>>,
+    /// For each too, held by whoever is sorting the next versions.
+    sorting: Vec<Mutex<()>>,
     /// How many of its candidates probes have looked at in vain.
     pub waste: AtomicU64,
 }
@@ -96,6 +98,7 @@ impl Log {
     pub fn new(list: Arc<IndexList>, memory: &Arc<LogMemory>) -> Log {
         let sorted = list.indexes.iter().map(|_| RwLock::default()).collect();
         Log {
+            sorting: list.indexes.iter().map(|_| Mutex::default()).collect(),
             list,
             memory: memory.clone(),
             written: Mutex::default(),
@@ -175,29 +178,29 @@ impl Log {
     /// all logs' entries take more than `bytes_max`.
     pub fn sort(&self, position: usize, bytes_max: usize) -> bool {
         let (index, sorted, end) = (&*self.list.indexes[position], &self.sorted[position], self.bytes());
-        loop {
+        while sorted.read().through < end {
+            // Whoever comes meanwhile would compute the same entries, and take the processor from the first.
+            let _turn = self.sorting[position].lock();
             let from = sorted.read().through;
             if from >= end {
-                return true;
+                break;
             } else if self.memory.sorted.load(Relaxed) > bytes_max {
                 return false;
             }
-            // Entries are computed under no lock. Whoever is first enters them, and others discard theirs.
             let contents = self.copy_from(from);
             let (entries, untold) = entries_in(index, &contents);
             let (mut sorted, mut bytes) = (sorted.write(), 0);
-            if sorted.through == from {
-                sorted.through += contents.len();
-                for entry in entries {
-                    bytes += entry.memory_bytes() * usize::from(sorted.entries.insert(entry));
-                }
-                for key in untold {
-                    bytes += (2 * size_of_val(&key) + key.len()) * usize::from(sorted.untold.insert(key));
-                }
-                drop(sorted);
-                self.charge_sorted(bytes);
+            sorted.through += contents.len();
+            for entry in entries {
+                bytes += entry.memory_bytes() * usize::from(sorted.entries.insert(entry));
             }
+            for key in untold {
+                bytes += (2 * size_of_val(&key) + key.len()) * usize::from(sorted.untold.insert(key));
+            }
+            drop(sorted);
+            self.charge_sorted(bytes);
         }
+        true
     }
 
     /// False only if no version so far has the key with this hash.

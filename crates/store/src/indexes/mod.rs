@@ -21,6 +21,7 @@
 
 mod budget;
 mod coverage;
+mod dead_ranks;
 mod inputs;
 mod keys_only;
 mod log;

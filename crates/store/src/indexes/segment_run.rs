@@ -20,6 +20,7 @@ use freshet_types::index::IndexId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::dead_ranks::DeadRanks;
 use crate::segments::{Piece, SegmentSet};
 
 const FILE_PREFIX: &str = "index-";
@@ -36,6 +37,7 @@ pub struct SegmentRun {
     pub awaited: Weak<Segment>,
     /// How many entries of segments that are gone probes have had to step over.
     pub waste: AtomicU64,
+    pub dead: DeadRanks,
 }
 
 /// One of a run's segments.
@@ -76,7 +78,15 @@ impl SegmentRun {
 
     /// A run that has been written at the indexer's `tick`.
     pub fn new(run: IndexRun, members: Vec<Member>, has_several: bool, tick: u64) -> SegmentRun {
-        SegmentRun { run, members, has_several, made_at: tick, awaited: Weak::new(), waste: AtomicU64::new(0) }
+        SegmentRun {
+            run,
+            members,
+            has_several,
+            made_at: tick,
+            awaited: Weak::new(),
+            waste: AtomicU64::new(0),
+            dead: DeadRanks::default(),
+        }
     }
 
     /// Has the run outlast the process.

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 
 use super::log::Log;
 use super::sheet::Sheet;
-use crate::segments::{Manifest, PieceTree, TreeId};
+use crate::segments::{Manifest, PieceTree, SegmentSet, TreeId};
 
 /// About half of a leaf of narrow rows.
 const VERSIONS_FOR_A_BIT: u32 = 16;
@@ -88,7 +88,7 @@ impl VisibilityMap {
             if let Err(cause) = keys.read(rank, &mut key) {
                 return Err(failed(cause));
             }
-            self.take_key(set.of(self.table), &key)?;
+            self.take_key(&set, &key)?;
         }
         self.progress.write().pending.pop();
         Ok(true)
@@ -105,7 +105,7 @@ impl VisibilityMap {
                 return Ok(());
             }
             let contents = log.copy_from(taken);
-            Log::decode(&contents).try_for_each(|(version, _)| self.take_key(set.of(self.table), version.key()))?;
+            Log::decode(&contents).try_for_each(|(version, _)| self.take_key(&set, version.key()))?;
             progress.logs.retain(|(known, _)| known.strong_count() > 0 && known.as_ptr() != Arc::as_ptr(log));
             progress.logs.push((Arc::downgrade(log), taken + contents.len()));
         }
@@ -122,8 +122,8 @@ impl VisibilityMap {
         logs.iter().filter(|_| behind > 0).try_for_each(|log| self.take_log(manifest, log)).map(|()| true)
     }
 
-    fn take_key(&self, tree: &PieceTree, key: &[u8]) -> Result<(), Fault> {
-        for piece in tree.around(key) {
+    fn take_key(&self, set: &SegmentSet, key: &[u8]) -> Result<(), Fault> {
+        for piece in set.around(self.table, key) {
             let Some(words) = self.dirty.get(&piece.number) else { continue };
             let numbers = piece.segment.numbers_around(key)?;
             for bit in numbers.start / VERSIONS_FOR_A_BIT..numbers.end.div_ceil(VERSIONS_FOR_A_BIT) {

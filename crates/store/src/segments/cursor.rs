@@ -120,14 +120,14 @@ impl MergedCursor {
 
     /// The pieces that may show a version of this key.
     fn pieces_with(&self, key: &[u8]) -> Result<Vec<Arc<Piece>>, Fault> {
-        let (mut around, may_show) = (self.set.of(self.table).holding(key), self.may_show());
+        let (mut around, may_show) = (self.set.around(self.table, key), self.may_show());
         around.retain(|piece| may_show(piece));
         // A key that is sought mostly exists, so a lone piece's filter would be asked in vain.
         if around.len() < 2 {
-            return Ok(around);
+            return Ok(around.into_iter().cloned().collect());
         }
         let passing = |piece: Arc<Piece>| piece.segment.may_hold_key(key).map(|may| may.then_some(piece)).transpose();
-        around.into_iter().filter_map(passing).collect()
+        around.into_iter().cloned().filter_map(passing).collect()
     }
 
     /// A target may be any bytes. If they begin with the key of a row that a segment has, that key; and else those bytes.

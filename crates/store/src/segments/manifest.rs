@@ -10,10 +10,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshet_env::Env;
 use freshet_segments::{Cache, Segment, Version};
-use freshet_types::{Fault, TableId};
+use freshet_types::{Fault, Op, TableId};
 use parking_lot::{Mutex, RwLock};
 
 use super::allowance::Allowance;
+use super::directory::KeyDirectory;
 use super::folders::{Folders, SEGMENTS_IN_A_FOLDER, further_folders};
 use super::piece::{Piece, Run};
 use super::set::SegmentSet;
@@ -27,6 +28,8 @@ const FILE_PREFIX: &str = "segment-";
 const CACHE_SHARE: u64 = 8;
 /// And this part the pages that readers hold where many segments overlap, and the marks that spare them that.
 const PAGES_SHARE: u64 = 8;
+/// A job in key order lies over its table's segments once, and needs no directory.
+const UNLISTED_DEPTH_MAX: usize = 2;
 
 pub struct Manifest {
     pub env: Env,
@@ -36,6 +39,8 @@ pub struct Manifest {
     pub pages: Allowance,
     /// The part of `pages` that marks may take.
     pub marks: Allowance,
+    /// The part of `pages` that directories of keys may take.
+    directories: Allowance,
     pub folders: Folders,
     pub damage: Damage,
     /// See [`StoreOptions::segment_bytes`](crate::StoreOptions::segment_bytes).
@@ -92,15 +97,7 @@ impl Manifest {
         let next_number = names.last_key_value().map_or(0, |(number, _)| number + 1);
         for (number, SegmentName { table, run, from, is_final, summary }) in names {
             let segment = Arc::new(Segment::new(env, dir.join(file_name(number)), summary, &cache));
-            set.insert(Arc::new(Piece {
-                number,
-                table,
-                run: Run(run),
-                segment,
-                from,
-                is_final,
-                wasted_steps: Arc::default(),
-            }));
+            set.insert(Arc::new(Piece { from, is_final, ..Piece::whole(number, table, Run(run), segment) }));
         }
         let pages = Allowance::new(memory_bytes / PAGES_SHARE);
         let latest = Latest::default();
@@ -111,6 +108,7 @@ impl Manifest {
             dir: dir.to_owned(),
             cache,
             marks: pages.part(pages.bytes_max / 4 * 3),
+            directories: pages.part(pages.bytes_max / 4),
             pages,
             folders: Folders::new(memory_bytes, segment_bytes),
             damage,
@@ -139,17 +137,20 @@ impl Manifest {
         let (disk, path) = (&self.env.disk, self.dir.join(file_name(number)));
         let summary = freshet_segments::write(&self.env, &path, versions).inspect_err(|_| _ = disk.remove(&path))?;
         disk.sync_dir(&self.dir).map_err(Fault::disk(&self.dir))?;
-        let from = summary.first_key().to_vec();
         let segment = Arc::new(Segment::new(&self.env, path, summary, &self.cache));
-        Ok(Piece {
-            number,
-            table,
-            run: run.unwrap_or(Run(number)),
-            segment,
-            from,
-            is_final: false,
-            wasted_steps: Arc::default(),
-        })
+        Ok(Piece::whole(number, table, run.unwrap_or(Run(number)), segment))
+    }
+
+    /// Lists a piece that has just been written from `versions`, if several others lie beneath it.
+    /// Nobody reads the ranges of a copy until the last has come, and they are then folded.
+    pub fn list_if_deep(&self, piece: Piece, versions: &[Version]) -> Piece {
+        let (set, middle) = (self.set(), versions[versions.len() / 2].head);
+        let depth = || set.of(piece.table).reaching(middle.key, |last| last >= middle.key).len();
+        if middle.op == Op::Copied || depth() < UNLISTED_DEPTH_MAX {
+            return piece;
+        }
+        let last = set.directories_of(piece.table).next_back();
+        Piece { directory: KeyDirectory::list(last, piece.number, versions, &self.directories), ..piece }
     }
 
     /// For pieces that were written, and will never be named. What cannot be removed now goes at the next start.

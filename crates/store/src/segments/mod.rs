@@ -22,6 +22,7 @@
 
 mod allowance;
 mod cursor;
+mod directory;
 mod folders;
 mod manifest;
 mod merge;

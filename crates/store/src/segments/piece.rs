@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicU64;
 
 use freshet_segments::{Segment, Summary};
 use freshet_types::{KeyRange, Lsn, TableId};
+use parking_lot::Mutex;
 
+use super::directory::KeyDirectory;
 use crate::transactions::TransactionTable;
 
 /// What a version takes beyond its key and row.
@@ -34,9 +36,26 @@ pub struct Piece {
     pub is_final: bool,
     /// What probes of indexes have spent on its stale versions, in steps over an entry. That pays for a fold.
     pub wasted_steps: Arc<AtomicU64>,
+    pub stale_met: Arc<StaleMet>,
+    /// The directory that lists all of its keys, if one does.
+    pub directory: Option<Arc<KeyDirectory>>,
+}
+
+/// How many of a segment's versions probes have fetched only to find them void, or replaced in another segment.
+#[derive(Default)]
+pub struct StaleMet {
+    pub count: AtomicU64,
+    /// Held by the one probe that is marking all such versions.
+    pub turn: Mutex<()>,
 }
 
 impl Piece {
+    /// All of a segment, of which nothing is known yet.
+    pub fn whole(number: u64, table: TableId, run: Run, segment: Arc<Segment>) -> Piece {
+        let (from, (wasted_steps, stale_met)) = (segment.summary().first_key().to_vec(), Default::default());
+        Piece { number, table, run, segment, from, is_final: false, wasted_steps, stale_met, directory: None }
+    }
+
     pub fn summary(&self) -> &Summary {
         self.segment.summary()
     }

@@ -63,7 +63,7 @@ impl<'a> SettledRows<'a> {
         let Some(Known { statuses, set, .. }) = self.known.as_mut().filter(|known| !known.recent.may_have(key)) else {
             return Ok(Settled::Unknown);
         };
-        let (lsn, mut pieces) = (self.snapshot.pin.lsn, set.of(self.table).around(key));
+        let (lsn, mut pieces) = (self.snapshot.pin.lsn, set.around(self.table, key));
         pieces.retain(|piece| piece.may_show(statuses.transactions(), lsn));
         let (mut newest, mut found) = (None, Settled::Absent);
         for piece in &pieces {

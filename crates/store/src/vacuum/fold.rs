@@ -306,7 +306,10 @@ impl Reading {
     fn write_out(&mut self, shared: &Shared, rewrite: &Rewrite) -> Result<(), Fault> {
         if !self.output.versions.is_empty() {
             let versions = self.output.versions();
-            let piece = shared.engine.manifest.write(rewrite.table, Some(rewrite.run), &versions)?;
+            let mut piece = shared.engine.manifest.write(rewrite.table, Some(rewrite.run), &versions)?;
+            if !rewrite.is_fold && rewrite.above.is_none() {
+                piece = shared.engine.manifest.list_if_deep(piece, &versions);
+            }
             index_ahead(shared, &piece, &versions);
             self.written
                 .push(Piece { is_final: rewrite.is_fold && piece.summary().committed_by <= self.oldest, ..piece });

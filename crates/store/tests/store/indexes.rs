@@ -201,6 +201,62 @@ fn a_probe_makes_the_runs_that_it_lacks_and_marks_what_it_finds_replaced() {
     });
 }
 
+#[test]
+fn after_a_purge_a_probe_checks_few_of_the_deleted_rows_and_the_next_passes_them_all() {
+    const ROWS: u64 = 20_000;
+    // Nothing here waits, so no fold comes.
+    rig::simulated(1, async |rig| {
+        let (mut feeder, index) = (Feeder::new(rig.with_segments(4096).with_memory(1 << 30).create()), on_places(&[1]));
+        until("the table is logged", || is_built(&feeder.store.snapshot(), TABLE, &index)).await;
+        let (age, load) = (|key: u64| key * 7919 % ROWS, feeder.begin());
+        (0..4).for_each(|at| feeder.seal(load, rows(Op::Insert, at * ROWS / 4..(at + 1) * ROWS / 4, age)));
+        feeder.commit(load);
+        assert_eq!(feeder.count(&index, 7, ROWS), Some(1));
+
+        let (before, purge) = (feeder.store.snapshot(), feeder.begin());
+        feeder.seal(purge, rows(Op::Delete, (0..ROWS).filter(|&key| !(4000..16_000).contains(&age(key))), |_| 0));
+        feeder.commit(purge);
+        assert_eq!(feeder.count(&index, 9000, ROWS), Some(1));
+        let first = |snapshot: &Snapshot, order, waste_max| {
+            let mut scan = snapshot.scan_index(TABLE, IndexRead { index: index.clone(), places: None, waste_max })?;
+            scan.seek(Probe { ranges: vec![EntryRange::default()], order, ..Probe::default() });
+            let Found::Row { row, .. } = scan.next().unwrap() else { return None };
+            let Field::Int(age) = field(row, 1) else { panic!("an age is a number") };
+            Some(age)
+        };
+        for (order, was, is) in [(Order::Ascending, 0, 4000), (Order::Descending, 19_999, 15_999)] {
+            assert_eq!([600, 0].map(|waste_max| first(&feeder.store.snapshot(), order, waste_max)), [Some(is); 2]);
+            assert_eq!(first(&before, order, 0), Some(was));
+        }
+    });
+}
+
+#[test]
+fn rows_are_found_among_the_segments_of_many_scattered_jobs_before_and_after_each_commit() {
+    const ROWS: u64 = 3000;
+    rig::on_both_engines(async |rig| {
+        let (mut feeder, index) = (Feeder::new(rig.with_segments(4096).create()), on_places(&[1]));
+        feeder.load(0..ROWS / 100);
+        let (mut values, jobs) = (Vec::from_iter((0..ROWS).map(|key| key % 100)), [(); 3].map(|()| feeder.begin()));
+        for round in 0..30 {
+            let job = round % 3;
+            feeder.seal(jobs[job as usize], rows(Op::Update, (round..ROWS).step_by(45), |_| 100 + job));
+        }
+        for (job, xid) in (0..).zip(jobs) {
+            feeder.commit(xid);
+            (0..ROWS).filter(|key| key % 45 < 30 && key % 3 == job).for_each(|key| values[key as usize] = 100 + job);
+            let snapshot = feeder.store.snapshot();
+            for (number, &value) in (0..).zip(&values) {
+                assert_eq!(field(&snapshot.get(TABLE, &key(number)).unwrap().unwrap(), 1), Field::Int(value as i64));
+            }
+            for value in [7, 100, 101, 102] {
+                let expected = values.iter().filter(|&&it| it == value).count();
+                assert_eq!(feeder.count(&index, value as i64, u64::MAX), Some(expected));
+            }
+        }
+    });
+}
+
 /// How many rows have this value, and how many of those a probe that needs only the index has had to fetch.
 fn count_by_index(snapshot: &Snapshot, index: &Arc<dyn Index>, value: i64) -> (usize, usize) {
     let read = IndexRead { index: index.clone(), places: Some([].into()), waste_max: u64::MAX };

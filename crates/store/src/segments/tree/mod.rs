@@ -46,6 +46,8 @@ struct Node {
     reach: Arc<Piece>,
     /// The transaction that staged every piece of this subtree, if one did.
     staged_by: Option<Xid>,
+    /// Whether every piece of this subtree has a [directory](Piece::directory).
+    is_listed: bool,
     totals: Totals,
 }
 
@@ -113,15 +115,11 @@ impl PieceTree {
         self.0.as_ref().map_or_else(Totals::default, |node| node.totals)
     }
 
-    /// The pieces whose keys surround `key`, in order.
-    pub fn holding(&self, key: &[u8]) -> Vec<Arc<Piece>> {
-        self.reaching(key, |last_key| last_key >= key)
-    }
-
-    /// The same as [`PieceTree::holding`], without allocating or counting references.
-    pub fn around(&self, key: &[u8]) -> SmallVec<[&Piece; 4]> {
+    /// The pieces with no [directory](Piece::directory) whose keys surround `key`, in order.
+    #[inline]
+    pub fn unlisted_around(&self, key: &[u8]) -> SmallVec<[&Arc<Piece>; 4]> {
         let mut found = SmallVec::new();
-        self.each_reaching(key, &|last_key| last_key >= key, &mut |piece| found.push(&**piece));
+        self.each_reaching(key, false, &|last_key| last_key >= key, &mut |piece| found.push(piece));
         found
     }
 
@@ -129,23 +127,25 @@ impl PieceTree {
     /// If `reaches` passes a key, it must pass every later key of the table.
     pub fn reaching(&self, key: &[u8], reaches: impl Fn(&[u8]) -> bool) -> Vec<Arc<Piece>> {
         let mut found = Vec::new();
-        self.each_reaching(key, &reaches, &mut |piece| found.push(piece.clone()));
+        self.each_reaching(key, true, &reaches, &mut |piece| found.push(piece.clone()));
         found
     }
 
     fn each_reaching<'a>(
         &'a self,
         key: &[u8],
+        wants_listed: bool,
         reaches: &impl Fn(&[u8]) -> bool,
         take: &mut impl FnMut(&'a Arc<Piece>),
     ) {
-        let Some(node) = self.0.as_ref().filter(|node| reaches(node.reach.last_key())) else { return };
-        node.left.each_reaching(key, reaches, take);
+        let is_wanted = |node: &&Arc<Node>| (wants_listed || !node.is_listed) && reaches(node.reach.last_key());
+        let Some(node) = self.0.as_ref().filter(is_wanted) else { return };
+        node.left.each_reaching(key, wants_listed, reaches, take);
         if node.piece.from[..] <= *key {
-            if reaches(node.piece.last_key()) {
+            if (wants_listed || node.piece.directory.is_none()) && reaches(node.piece.last_key()) {
                 take(&node.piece);
             }
-            node.right.each_reaching(key, reaches, take);
+            node.right.each_reaching(key, wants_listed, reaches, take);
         }
     }
 
@@ -248,7 +248,8 @@ fn join(left: PieceTree, piece: Arc<Piece>, right: PieceTree) -> PieceTree {
         totals = totals.plus(child.totals);
     }
     let reach = reach.clone();
-    PieceTree(Some(Arc::new(Node { piece, left, right, reach, staged_by, totals })))
+    let is_listed = piece.directory.is_some() && left.0.iter().chain(&right.0).all(|child| child.is_listed);
+    PieceTree(Some(Arc::new(Node { piece, left, right, reach, staged_by, is_listed, totals })))
 }
 
 /// Joins two subtrees that were in balance before one of them gained or lost one piece.

@@ -47,15 +47,7 @@ fn piece(number: u64, first: u32, width: u32, position: u64, staged_by: Option<u
         is_plain: true,
     };
     let segment = Arc::new(ENV.with(|env| Segment::new(env, "never opened".into(), summary, &Cache::new(0))));
-    Arc::new(Piece {
-        number,
-        table: TableId(1),
-        run: Run(number),
-        segment,
-        from: key(first),
-        is_final: false,
-        wasted_steps: Arc::default(),
-    })
+    Arc::new(Piece::whole(number, TableId(1), Run(number), segment))
 }
 
 fn edits() -> impl Strategy<Value = Vec<Edit>> {
@@ -94,7 +86,7 @@ fn check(tree: &PieceTree, mut list: Vec<Arc<Piece>>, range: &KeyRange) {
 
     let holding = those(&|piece| piece.from <= range.start && piece.last_key() >= &range.start[..]);
     assert_eq!(tree.covers(&range.start), !holding.is_empty());
-    assert_eq!(numbers(tree.holding(&range.start)), holding);
+    assert_eq!(numbers(tree.unlisted_around(&range.start).into_iter().cloned()), holding);
 
     let mut backward = Vec::from_iter(tree.backward(range.end.as_deref(), shows));
     assert!(backward.is_sorted_by(|a, b| a.last_rank() >= b.last_rank()));

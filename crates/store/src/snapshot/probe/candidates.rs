@@ -38,6 +38,8 @@ pub struct Candidate {
     /// `None` for the engine's candidate.
     pub place: Option<Place>,
     pub holder: Holder,
+    /// Of its entry, if a run held it.
+    pub run_rank: u64,
 }
 
 /// One version of one segment.
@@ -79,6 +81,8 @@ pub struct Candidates {
     hash: Option<PrefixHash>,
     present: Candidate,
     has_present: bool,
+    /// For each run that has had any, the last of its neighbouring entries that were all dead.
+    dead: Vec<(usize, Range<u64>)>,
     /// How many entries this probe has stepped over.
     pub steps: u64,
 }
@@ -152,6 +156,7 @@ impl Candidates {
             hash: None,
             present,
             has_present: false,
+            dead: Vec::new(),
             steps: 0,
         }
     }
@@ -218,6 +223,17 @@ impl Candidates {
         }
     }
 
+    /// Notes that no snapshot from the probe's on shows the present candidate's version.
+    pub fn note_dead(&mut self) {
+        let Candidate { holder: Holder::Run(run), run_rank: rank, .. } = self.present else { return };
+        match self.dead.iter_mut().find(|(other, _)| *other == run) {
+            Some((_, ranks)) if rank == ranks.end => ranks.end += 1,
+            Some((_, ranks)) if rank + 1 == ranks.start => ranks.start -= 1,
+            Some((_, ranks)) => tell_dead(&self.sources, run, std::mem::replace(ranks, rank..rank + 1)),
+            None => self.dead.push((run, rank..rank + 1)),
+        }
+    }
+
     /// Moves on, and says whether there is another candidate. `None` if the probe has stepped over more
     /// than `steps_max` entries.
     pub fn advance(&mut self, probe: &Probe, steps_max: u64) -> io::Result<Option<bool>> {
@@ -237,7 +253,7 @@ impl Candidates {
                 self.present.key.clone_from(&head.key);
                 (self.present.is_untold, self.present.place, self.present.holder) =
                     (head.is_untold, head.place, head.holder);
-                self.has_present = true;
+                (self.present.run_rank, self.has_present) = (head.run_rank, true);
                 self.move_stream(probe, index, false, steps_max)?;
                 if !is_repeat {
                     return Ok(Some(true));
@@ -342,6 +358,16 @@ impl Candidates {
     }
 }
 
+impl Drop for Candidates {
+    fn drop(&mut self) {
+        self.dead.drain(..).for_each(|(run, ranks)| tell_dead(&self.sources, run, ranks));
+    }
+}
+
+fn tell_dead(sources: &Sources, run: usize, ranks: Range<u64>) {
+    sources.coverage.runs[run].run.dead.add(ranks, sources.snapshot.pin.lsn);
+}
+
 impl Stream {
     /// Finds the range in the holder's run, if it has one. Returns false if it has nothing there.
     fn search(&mut self, sources: &Sources, range: &KeyRange, hash: Option<PrefixHash>) -> io::Result<bool> {
@@ -351,6 +377,9 @@ impl Stream {
         }
         self.uncounted.clear();
         self.ranks = self.entries.get_or_insert_with(|| run.entries()).ranks(range)?;
+        if let Holder::Run(index) = self.holder {
+            self.ranks = sources.coverage.runs[index].run.dead.trim(self.ranks.clone(), sources.snapshot.pin.lsn);
+        }
         Ok(!self.ranks.is_empty())
     }
 
@@ -365,6 +394,7 @@ impl Stream {
         };
         let entries = self.entries.as_mut().expect("the run has been searched");
         let number = entries.read(rank, &mut self.head.entry)?;
+        self.head.run_rank = rank;
         self.also.resize_with(probe.also.len(), || run_of(sources, self.holder).expect("it has a run").entries());
         for (wanted, reader) in probe.also.iter().zip(&mut self.also) {
             let (rank, found) = (reader.rank(wanted, number)?, &mut self.head.key);

@@ -13,6 +13,7 @@ use freshet_types::{Fault, Lsn, Op, WideRows};
 
 use super::candidates::Place;
 use super::sources::Sources;
+use super::sweep;
 use crate::combine::is_committed_by;
 use crate::engine::Access;
 use crate::layout::{Stored, Target};
@@ -33,6 +34,8 @@ pub enum Verdict {
     Shown { times: u64 },
     /// It has been replaced, cut or folded, and rewriting its holder would be rid of it.
     Stale,
+    /// The same, of a segment's version that no later snapshot shows either.
+    Dead,
     /// An earlier probe found it stale, so it has cost next to nothing.
     Marked,
     /// It does not count, and nothing is to be done about that.
@@ -119,7 +122,7 @@ impl Checker {
                 let piece = sources.set.get(segment).expect("it is one of the probe's");
                 let verdict = self.check_version(&sources, piece, number)?;
                 self.versions_checked += 1;
-                self.has_met_stale |= matches!(verdict, Verdict::Stale | Verdict::Marked);
+                self.has_met_stale |= matches!(verdict, Verdict::Stale | Verdict::Dead | Verdict::Marked);
                 Ok(verdict)
             }
             None => self.check_key(&sources, key),
@@ -148,7 +151,7 @@ impl Checker {
             _ if *key < piece.from[..] => return Ok(Verdict::Hidden),
             VersionStatus::Void => {
                 replaced.mark(piece.number, number, Lsn::ZERO);
-                return Ok(Verdict::Stale);
+                return sweep::note_stale(sources, piece).map(|()| Verdict::Dead);
             }
             status if !is_committed_by(status, lsn) => return Ok(Verdict::Hidden),
             _ if self.wide_rows.as_ref().is_some_and(|rows| rows.at(sources.table, key) > 0) => {
@@ -169,8 +172,11 @@ impl Checker {
         };
         if rival > Some(position) {
             replaced.mark(piece.number, number, lsn);
-        }
-        if rival.is_some() {
+            if !is_replaced {
+                sweep::note_stale(sources, piece)?;
+            }
+            return Ok(Verdict::Dead);
+        } else if rival.is_some() {
             return Ok(Verdict::Stale);
         } else if !is_whole_row(op) {
             return self.combine(sources);
@@ -241,11 +247,10 @@ impl Checker {
     /// The position of a version of the key that one of the probe's segments shows: above `position`, or
     /// at it in a segment whose number is below `owner`.
     fn rival(&mut self, sources: &Sources, position: Lsn, owner: u64) -> Result<Option<Lsn>, Fault> {
-        let tree = sources.set.of(sources.table);
-        if tree.totals().highest_position < position {
+        if sources.set.of(sources.table).totals().highest_position < position {
             return Ok(None);
         }
-        for piece in tree.around(&self.key) {
+        for piece in sources.set.around(sources.table, &self.key) {
             let (summary, lowest) = (piece.summary(), if piece.number < owner { position } else { position + 1 });
             let is_only_version = piece.number == owner && summary.is_plain;
             if is_only_version || *summary.positions.end() < lowest || !sources.may_show(summary.staged_by) {

@@ -14,6 +14,7 @@
 mod candidates;
 mod checker;
 mod sources;
+mod sweep;
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -208,7 +209,7 @@ impl Loose {
     fn push(&mut self, entry: &[u8], key: &[u8], place: Option<Place>, is_untold: bool) {
         self.bytes += size_of::<Candidate>() + entry.len() + key.len();
         let (entry, key) = (entry.to_vec(), key.to_vec());
-        self.candidates.push(Candidate { entry, key, is_untold, place, holder: Holder::Nobody });
+        self.candidates.push(Candidate { entry, key, is_untold, place, holder: Holder::Nobody, run_rank: 0 });
     }
 }
 
@@ -317,7 +318,7 @@ impl Open {
     ) -> Result<(), Stop> {
         match self.checker.check(key, place)? {
             Verdict::Shown { .. } => {}
-            Verdict::Stale | Verdict::Marked | Verdict::Hidden => return Ok(()),
+            Verdict::Stale | Verdict::Dead | Verdict::Marked | Verdict::Hidden => return Ok(()),
             Verdict::Wide => return Err(Stop::GaveUp),
         }
         match entries_of(&*read.index, &self.checker.row, &mut self.entries)
@@ -360,8 +361,13 @@ impl Open {
                     _ => self.candidates.blame(candidate.holder, candidate.place),
                 },
                 Verdict::Stale => self.candidates.blame(candidate.holder, candidate.place),
+                Verdict::Dead => {
+                    self.candidates.blame(candidate.holder, candidate.place);
+                    self.candidates.note_dead();
+                }
                 Verdict::Marked => {
                     self.candidates.steps += 1;
+                    self.candidates.note_dead();
                     continue;
                 }
                 Verdict::Hidden => {}
