@@ -145,6 +145,17 @@ pub enum VersionStatus {
     Void,
 }
 
+impl VersionStatus {
+    /// A commit from which the version shows, if that is no later than `lsn`.
+    #[inline]
+    pub fn commit_by(self, lsn: Lsn) -> Option<Lsn> {
+        match self {
+            VersionStatus::Committed(at) | VersionStatus::Retired(at) => Some(at).filter(|&at| at <= lsn),
+            VersionStatus::Open(_) | VersionStatus::Later(_) | VersionStatus::Void => None,
+        }
+    }
+}
+
 /// Gives versions their status. Neighbours tend to share an id, so it remembers the last one.
 pub struct StatusLookup {
     transactions: Arc<TransactionTable>,

@@ -32,7 +32,7 @@ impl ReplacedVersions {
         ReplacedVersions { slot_count: (bytes / size_of::<Mutex<Slot>>()).max(1), slots: OnceLock::new() }
     }
 
-    /// Notes that a version is void, or that a snapshot at `lsn` shows a later one.
+    /// Notes that a version is void, or that each snapshot from `lsn` on shows a later one.
     pub fn mark(&self, segment: u64, number: u32, lsn: Lsn) {
         let (owner, mut slot) = self.slot(segment, number);
         if slot.owner != owner {

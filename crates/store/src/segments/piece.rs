@@ -45,8 +45,8 @@ pub struct Piece {
 #[derive(Default)]
 pub struct StaleMet {
     pub count: AtomicU64,
-    /// Held by the one probe that is marking all such versions.
-    pub turn: Mutex<()>,
+    /// The snapshot at which all such versions were last marked. The probe that does that holds the lock.
+    pub swept_at: Mutex<Option<Lsn>>,
 }
 
 impl Piece {

@@ -343,10 +343,7 @@ impl Reading {
         if rewrite.above.is_some_and(|xid| origin == Origin::Staged(xid)) {
             return Ok(());
         }
-        let commit = match status {
-            VersionStatus::Committed(at) | VersionStatus::Retired(at) => Some(at).filter(|&at| at <= self.horizon),
-            _ => None,
-        };
+        let commit = status.commit_by(self.horizon);
         let deletions = match disposition {
             // Only a fold sees all that lies beneath a marker.
             Disposition::SpentMarker if rewrite.is_fold => {

@@ -65,6 +65,14 @@ pub struct Checker {
     pub row: Vec<u8>,
 }
 
+/// A version that the snapshot shows in the place of a candidate's.
+#[derive(Clone, Copy)]
+struct Rival {
+    position: Lsn,
+    /// Marks hold from here on. With the probe's own commit they would be of no use to older probes.
+    commit: Lsn,
+}
+
 /// The store as it is now, which may be later than the probe's start.
 struct Present {
     versions: VersionCursor,
@@ -166,12 +174,12 @@ impl Checker {
                 (newest, false) => newest != Some(position),
             };
         let rival = match (is_replaced, is_uncontested) {
-            (true, _) => Some(Lsn::MAX),
+            (true, _) => Some(Rival { position: Lsn::MAX, commit: self.commit_found(lsn)? }),
             (false, true) => None,
             (false, false) => self.rival(sources, position, piece.number)?,
         };
-        if rival > Some(position) {
-            replaced.mark(piece.number, number, lsn);
+        if let Some(Rival { commit, .. }) = rival.filter(|rival| rival.position > position) {
+            replaced.mark(piece.number, number, commit);
             if !is_replaced {
                 sweep::note_stale(sources, piece)?;
             }
@@ -244,9 +252,16 @@ impl Checker {
         Ok((snapshot.find(&mut present.versions, &mut self.target)?, present.is_engine_alone))
     }
 
-    /// The position of a version of the key that one of the probe's segments shows: above `position`, or
+    /// The commit of the version that [`Checker::find`] has found in the engine alone, or else `lsn`.
+    fn commit_found(&mut self, lsn: Lsn) -> Result<Lsn, Fault> {
+        let Some(Present { versions, is_engine_alone: true }) = &mut self.present else { return Ok(lsn) };
+        let version = Stored::decode(versions.cursor.entry()?.expect("the cursor is at a version"))?;
+        Ok(versions.statuses.of(&version).commit_by(lsn).unwrap_or(lsn))
+    }
+
+    /// A version of the key that one of the probe's segments shows: above `position`, or
     /// at it in a segment whose number is below `owner`.
-    fn rival(&mut self, sources: &Sources, position: Lsn, owner: u64) -> Result<Option<Lsn>, Fault> {
+    fn rival(&mut self, sources: &Sources, position: Lsn, owner: u64) -> Result<Option<Rival>, Fault> {
         if sources.set.of(sources.table).totals().highest_position < position {
             return Ok(None);
         }
@@ -262,8 +277,8 @@ impl Checker {
             let cursor = cursor_of(&mut self.cursors, piece);
             cursor.seek(&self.key)?;
             while let Some(head) = cursor.head().filter(|head| head.key == self.key && head.position >= lowest) {
-                if is_committed_by(self.statuses.of_head(head), sources.snapshot.pin.lsn) {
-                    return Ok(Some(head.position));
+                if let Some(commit) = self.statuses.of_head(head).commit_by(sources.snapshot.pin.lsn) {
+                    return Ok(Some(Rival { position: head.position, commit }));
                 }
                 cursor.step()?;
             }

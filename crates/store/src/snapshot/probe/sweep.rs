@@ -6,6 +6,7 @@
 //!
 //! It is done once the single checks have cost a good part of a sweep, so no probe loses more than a
 //! few times what it would have. One probe sweeps, and any other that would waits for that.
+//! No two segments are swept against each other twice, even if their marks have found no room.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +14,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use freshet_types::{Fault, KeyRange, Lsn, key};
 
 use super::sources::Sources;
-use crate::combine::is_committed_by;
 use crate::segments::{Merge, Piece};
 use crate::transactions::{StatusLookup, VersionStatus};
 
@@ -27,27 +27,32 @@ const CHECKS_FOR_A_LOOK: u64 = 32;
 pub fn note_stale(sources: &Sources, piece: &Piece) -> Result<(), Fault> {
     let (met, checks_min) = (&piece.stale_met, piece.summary().versions / KEYS_FOR_A_CHECK);
     let checks = 1 + met.count.fetch_add(1, Relaxed);
-    let is_being_swept = met.turn.is_locked();
+    let is_being_swept = met.swept_at.is_locked();
     if !is_being_swept && (checks < checks_min || !checks.is_multiple_of(CHECKS_FOR_A_LOOK)) {
         return Ok(());
     }
-    let _turn = met.turn.lock();
-    if is_being_swept {
+    let (mut swept_at, lsn) = (met.swept_at.lock(), sources.snapshot.pin.lsn);
+    if is_being_swept || *swept_at >= Some(lsn) {
         return Ok(());
     }
     let keys = KeyRange { start: piece.from.clone(), end: key::successor(piece.last_key()) };
-    let shown = sources.set.of(sources.table).forward(&keys, |other| sources.may_show(other.summary().staged_by));
-    let is_newer = |other: &Arc<Piece>| other.summary().positions.end() > piece.summary().positions.start();
-    let rivals = Vec::from_iter(
-        shown.filter(|other| is_newer(other) && (other.number != piece.number || !other.summary().is_plain)),
-    );
+    let is_news = |other: &Piece| {
+        other.may_show(&sources.transactions, lsn) && other.committed_by(&sources.transactions) > *swept_at
+    };
+    let may_replace = |other: &Arc<Piece>| match other.number == piece.number {
+        true => !other.summary().is_plain,
+        false => other.summary().positions.end() > piece.summary().positions.start(),
+    };
+    let rivals = Vec::from_iter(sources.set.of(sources.table).forward(&keys, is_news).filter(may_replace));
     let versions_within = |it: &Arc<Piece>| it.summary().versions * it.bytes_in(&keys) / it.bytes().max(1);
     if met.count.load(Relaxed) < checks_min + rivals.iter().map(versions_within).sum::<u64>() / SEEKS_FOR_A_CHECK {
         return Ok(());
     }
-    let swept = mark_void(sources, piece).and_then(|()| mark_replaced(sources, piece, rivals));
     met.count.store(0, Relaxed);
-    swept
+    if swept_at.replace(lsn).is_none() {
+        mark_void(sources, piece)?;
+    }
+    mark_replaced(sources, piece, rivals)
 }
 
 fn mark_void(sources: &Sources, piece: &Piece) -> Result<(), Fault> {
@@ -74,12 +79,14 @@ fn mark_replaced(sources: &Sources, piece: &Piece, rivals: Vec<Arc<Piece>>) -> R
     theirs.seek(rivals.into_iter(), &piece.from)?;
     while let Some(later) = theirs.head().filter(|head| head.key <= piece.last_key()) {
         // A key's newest version that shows comes first, and replaces all that its older ones do.
-        if done.as_deref() != Some(later.key) && is_committed_by(statuses.of_head(later), lsn) {
+        if done.as_deref() != Some(later.key)
+            && let Some(commit) = statuses.of_head(later).commit_by(lsn)
+        {
             later.key.clone_into(done.get_or_insert_default());
             ours.seek(later.key)?;
             while let Some((number, head)) = ours.number().zip(ours.head()).filter(|(_, head)| head.key == later.key) {
                 if head.position < later.position {
-                    shared.indexes.replaced.mark(piece.number, number, lsn);
+                    shared.indexes.replaced.mark(piece.number, number, commit);
                 }
                 ours.step()?;
             }
