@@ -87,6 +87,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [324](324-marking-replaced-rows.md) Marking replaced rows by position
 - [325](325-disk-beside-a-standby.md) A replica's disk beside a standby's
 - [326](326-segments-for-counted-tables.md) Segments for tables with no key
+- [571](571-reads-among-a-jobs-segments.md) Reads among a job's segments
+- [572](572-a-backlog-is-sealed.md) A backlog of small commits is sealed
 
 ## Indexes
 
@@ -99,6 +101,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [343](343-pages-that-point-at-their-children.md) Pages that point at their children
 - [344](344-reading-the-index-alone.md) Reading the index alone
 - [345](345-what-a-short-query-costs.md) What a short query costs
+- [590](590-tokens-for-search.md) Tokens for search, ranges and BRIN
 
 ## The primary
 
@@ -279,8 +282,11 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [473](473-rights-of-any-size.md) Rights of any size
 - [501](501-time-zones-by-a-digest.md) The source confirms its time zones by a digest
 - [520](520-a-checkpoint-of-the-catalog.md) A checkpoint of the catalog
+- [530](530-counting-after-cluster.md) Counting a table after `CLUSTER`
 - [540](540-patches-of-the-mirror.md) The mirror gets patches, and resumes
 - [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
+- [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
+- [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security
@@ -312,6 +318,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [242](242-the-order-of-an-upgrade.md) The order of an upgrade
 - [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
+- [600](600-a-record-of-statements.md) A record of statements
+- [601](601-what-monitors-are-told.md) What monitors are told
 
 ## Testing
 

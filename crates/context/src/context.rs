@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use freshet_types::database::{Transaction, View};
 use freshet_types::{SqlError, SqlResult, Timestamp};
 use freshet_value::locale::Locale;
+use tokio::time::Instant;
 
 use crate::interrupt::Interrupt;
 use crate::labels::LiteralLabels;
@@ -24,6 +25,8 @@ pub struct Context {
     /// What the statement has read of the system tables. Only an analytical query has one.
     pub catalog: Option<Arc<Catalog>>,
     pub statement_time: Timestamp,
+    /// The same moment, by the clock that measures how long the statement takes.
+    pub began: Instant,
     pub locale: Locale,
     pub interrupt: Interrupt,
     /// Which of the source's functions are running, and what they share.
@@ -46,6 +49,7 @@ impl Context {
             session: SessionState::default(),
             catalog: None,
             statement_time: Timestamp::default(),
+            began: Instant::now(),
             locale: Locale::default(),
             interrupt: Interrupt::default(),
             frame: Frame::default(),
@@ -62,6 +66,13 @@ impl Context {
 
     /// Each setting's name and value. As in PostgreSQL, those that applications make up are not listed.
     pub fn all_settings(&self) -> SqlResult<Vec<(String, String)>> {
+        // A login trigger's changes take effect only when it ends.
+        if self.session.user.is_logging_in
+            && let Some(change) = self.session.setting_changes.lock().iter().find(|it| !it.name.contains('.'))
+        {
+            let what = format!("a login trigger that goes on to read pg_settings after it has set {}", change.name);
+            return Err(SqlError::unsupported(what).with_hint("Read it first, or in a later trigger."));
+        }
         let current = |(name, value): (String, String)| {
             let value = self.transaction_setting(&name).map_or(value, str::to_owned);
             (name, value)

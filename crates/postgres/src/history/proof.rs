@@ -197,11 +197,13 @@ mod tests {
         let marks = [10, 40].into_iter().flat_map(move |main| places.map(|spare| (main, spare)));
         marks.flat_map(move |(main, spare)| {
             places.map(|waymark| Lineage {
+                newest_judged: None,
                 database: 5,
                 server_start: "earlier".into(),
                 landmark: landmark(main),
                 spare_landmark: spare.filter(|&spare| spare > main).map(landmark),
                 coming_landmarks: Vec::new(),
+                outrun_jobs: Default::default(),
                 waymark: waymark.map(|end| Waymark { start: Lsn(end - 1), end: Lsn(end), time: 1 }),
             })
         })

@@ -24,6 +24,7 @@ mod revoked;
 mod routines;
 mod rows;
 mod sets;
+mod zoned_times;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -287,12 +288,22 @@ impl<'a> Binder<'a> {
             Interval(literal) => self.interval(literal),
             Array(ast::Array { elem, named: true }) => self.array(elem, None),
             CompoundFieldAccess { root, access_chain } => self.subscript(root, access_chain),
+            Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None }
+                if let Some((element, plain)) = freshet_syntax::types::bounded_elements(data_type) =>
+            {
+                self.check_type_name(data_type)?;
+                self.array_with_bounds(expr, element, &plain)
+            }
             Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon,
                 expr,
                 data_type: data_type @ ast::DataType::Array(_),
                 format: None,
             } if let Array(ast::Array { elem, named: true }) = &**expr => {
+                if oids::is_array_of_cardinals(data_type) {
+                    let integers = self.array(elem, Some(Type::Int4))?;
+                    return self.explicit_cast(integers, data_type);
+                }
                 self.check_type_name(data_type)?;
                 let element = element_type(self.type_of(data_type)?);
                 if oids::name_bytes_max(data_type).is_none() || elem.is_empty() {

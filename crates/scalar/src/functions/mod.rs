@@ -27,11 +27,13 @@ mod system;
 mod text;
 mod text_search;
 mod time;
+mod zoned_times;
 
 use std::cmp::Reverse;
 use std::fmt;
 
 pub use calendar::frame_distance;
+pub use extensions::Threshold;
 use freshet_context::Context;
 use freshet_types::row::Field;
 use freshet_types::{Interval, SqlError, SqlResult, SqlState, Type, Value};
@@ -47,6 +49,7 @@ pub use math::frame_place;
 pub use ordered::percentiles_among;
 use polymorphic::Polymorphic;
 pub use polymorphic::{CollationUse, PolymorphicCall};
+pub use regex::with_regex_tree;
 pub use sets::{SetColumn, set_columns};
 pub(super) use text::md5;
 
@@ -118,6 +121,7 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         text::FUNCTIONS,
         math::FUNCTIONS,
         time::FUNCTIONS,
+        zoned_times::FUNCTIONS,
         interval::FUNCTIONS,
         json::read::FIXED,
         network::FUNCTIONS,
@@ -151,6 +155,7 @@ fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
         extensions::FUNCTIONS,
         json::paths::FUNCTIONS,
         ranges::FUNCTIONS,
+        ranges::OF_ARRAYS,
         text_search::OF_TEXT,
         text_search::FUNCTIONS,
     ];

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use freshet_segments::index_runs::PrefixHash;
 use freshet_types::index::{Entries, Index};
@@ -24,6 +25,8 @@ const COPIED_ROW_BYTES_MAX: usize = 192;
 const ROW_BYTES_MAX: usize = 32 << 10;
 /// Sorting copies about this much of the log at a time, which is as long as a writer can wait.
 const SORTED_AT_ONCE_BYTES: usize = 32 << 10;
+/// The thread whose turn it is to sort may have a low priority. After this, another does the same work.
+const TURN_WAIT_MAX: Duration = Duration::from_millis(2);
 
 /// What all of a store's logs hold, in bytes.
 #[derive(Default)]
@@ -180,7 +183,7 @@ impl Log {
         let (index, sorted, end) = (&*self.list.indexes[position], &self.sorted[position], self.bytes());
         while sorted.read().through < end {
             // Whoever comes meanwhile would compute the same entries, and take the processor from the first.
-            let _turn = self.sorting[position].lock();
+            let _turn = self.sorting[position].try_lock_for(TURN_WAIT_MAX);
             let from = sorted.read().through;
             if from >= end {
                 break;
@@ -190,6 +193,9 @@ impl Log {
             let contents = self.copy_from(from);
             let (entries, untold) = entries_in(index, &contents);
             let (mut sorted, mut bytes) = (sorted.write(), 0);
+            if sorted.through != from {
+                continue;
+            }
             sorted.through += contents.len();
             for entry in entries {
                 bytes += entry.memory_bytes() * usize::from(sorted.entries.insert(entry));

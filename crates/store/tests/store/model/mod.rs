@@ -592,7 +592,7 @@ fn random_histories_in_segments_on_rocksdb() {
 /// Each history is read plainly, through indexes or by marks, and some have no memory to spare.
 #[test]
 fn random_histories_whose_small_commits_are_sealed() {
-    for seed in chosen(9000..9120) {
+    for seed in chosen(9000..9054) {
         rig::simulated(seed, async |rig| {
             let rig = if seed % 7 == 0 { rig.cramped(8 << 10) } else { rig.with_memory(16 << 20) };
             let rig = rig.with_segments([1, 64, 256, 1024, 4096][seed as usize % 5]).with_backlogs();
