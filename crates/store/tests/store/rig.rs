@@ -16,8 +16,6 @@ pub struct Rig {
     options: StoreOptions,
     /// Its stores retire transactions as early as they can.
     pub is_cramped: bool,
-    /// Its follower seals some small commits too.
-    pub has_backlogs: bool,
 }
 
 pub fn on_both_engines(story: impl AsyncFn(&Rig)) {
@@ -44,7 +42,6 @@ impl Rig {
             root: root.to_owned(),
             options: StoreOptions { memory_bytes: 16 << 20, engine, segment_bytes: 0 },
             is_cramped: false,
-            has_backlogs: false,
         }
     }
 
@@ -70,24 +67,19 @@ impl Rig {
             machine: self.machine.clone(),
             root: self.root.clone(),
             options: StoreOptions { segment_bytes, ..self.options },
-            ..*self
+            is_cramped: self.is_cramped,
         }
     }
 
     /// The same, with stores that have this much memory.
     pub fn with_memory(&self, memory_bytes: u64) -> Rig {
         let options = StoreOptions { memory_bytes, ..self.options };
-        Rig { machine: self.machine.clone(), root: self.root.clone(), options, ..*self }
+        Rig { machine: self.machine.clone(), root: self.root.clone(), options, is_cramped: self.is_cramped }
     }
 
     /// The same, with stores that have only this much memory, and retire transactions early.
     pub fn cramped(&self, memory_bytes: u64) -> Rig {
         Rig { is_cramped: true, ..self.with_memory(memory_bytes) }
-    }
-
-    /// The same, with a follower that seals some small commits.
-    pub fn with_backlogs(self) -> Rig {
-        Rig { has_backlogs: true, ..self }
     }
 
     fn limited(&self, store: Store) -> Store {
