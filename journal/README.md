@@ -177,6 +177,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [511](511-four-crates-of-sql.md) Four crates of SQL, and one walk
 - [580](580-a-long-read-gives-up-its-place.md) A long read gives up its place
 - [581](581-plans-that-outlast-ddl.md) Plans that outlast DDL on other names
+- [602](602-checking-queries-and-forwarding.md) Checking an application's queries, and a design for forwarding the rest
 
 ## Memory
 
@@ -288,6 +289,10 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
 - [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
 - [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
+- [552](552-a-copy-beside-open-writers.md) A copy beside open writers
+- [553](553-pgoutput-tables-that-come-late.md) With `pgoutput`, tables that come late
+- [560](560-packers-and-cheaper-rows.md) Packers, rows with no `Value`, and a commit that reuses its memory
+- [561](561-workers-on-slices.md) Workers on slices of the WAL
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security

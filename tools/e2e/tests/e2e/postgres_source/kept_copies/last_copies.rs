@@ -182,7 +182,7 @@ async fn so_is_a_table_whose_copy_had_ended_just_before_the_crash() {
         let backup = trio.back_up().await;
         trio.run("INSERT INTO orders SELECT g, md5(g::text) FROM generate_series(1, 200000) g").await;
         let reader = trio.catch_up(&trio.replica).await;
-        let writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+        let writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
         output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
         wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
         drop(reader);
@@ -190,7 +190,7 @@ async fn so_is_a_table_whose_copy_had_ended_just_before_the_crash() {
         trio.replica.terminate().await;
         output_of(std::process::Command::new("cp").arg("-a").args([&stores, &flushed]));
         trio.replica.restart().await;
-        sql(&writer, "COMMIT").await;
+        sql(&writer, "INSERT INTO orders VALUES (0); COMMIT").await;
         let (reader, count) = (trio.catch_up(&trio.replica).await, "SELECT count(*) FROM orders");
         wait_for("the copy", async || reader.simple_query(count).await.ok()).await;
         trio.restore(&backup).await;
@@ -217,7 +217,7 @@ async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
         let backup = trio.back_up().await;
         trio.run(LOST).await;
         trio.assert_returns("orders").await;
-        let writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+        let writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
         output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
         let reader = trio.catch_up(&trio.replica).await;
         wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
@@ -233,7 +233,7 @@ async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
             trio.assert_returns("orders").await;
             assert_eq!(salvage(kept_by(&trio.replica).await.remove(0), "SELECT note FROM orders").await, ["lost"]);
         } else {
-            sql(&writer, "COMMIT").await;
+            sql(&writer, "INSERT INTO orders VALUES (0); COMMIT").await;
             wait_for("the copy to go", async || copies().next().is_none().then_some(())).await;
             assert!(kept_by(&trio.replica).await.is_empty());
         }
@@ -246,7 +246,7 @@ async fn a_replica_that_is_stopped_just_after_a_table_has_halted_stores_its_last
     let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE other (id int PRIMARY KEY); {LOST}")).await;
     trio.assert_returns("orders").await;
     let reader = trio.catch_up(&trio.replica).await;
-    let _writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+    let _writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
     output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
     wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
     drop(reader);

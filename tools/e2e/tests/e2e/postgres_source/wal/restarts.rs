@@ -223,7 +223,7 @@ async fn the_ledger_has_a_copy_begin_again_whose_streamed_rows_were_left_out() {
     // A copy in ranges waits for this one only once it has begun.
     let second = postgres.connect().await;
     let process =
-        sql(&second, "BEGIN; INSERT INTO orders VALUES (0); SELECT 'process ' || pg_backend_pid()").await.remove(0);
+        sql(&second, "BEGIN; LOCK orders IN ROW EXCLUSIVE MODE; SELECT 'process ' || pg_backend_pid()").await.remove(0);
     sql(&first, "COMMIT").await;
     decoder.wait_until("waits again", |it| it.cause.as_ref().is_some_and(|cause| cause.contains(&process))).await;
     let begun = decoder.status().await.position;
@@ -233,7 +233,7 @@ async fn the_ledger_has_a_copy_begin_again_whose_streamed_rows_were_left_out() {
     let log = tempfile::NamedTempFile::new().unwrap();
     decoder.start_logging_to(log.reopen().unwrap());
     wait_for("the alarm", async || fs::read_to_string(log.path()).unwrap().find("went astray")).await;
-    sql(&second, "COMMIT").await;
+    sql(&second, "INSERT INTO orders VALUES (0); COMMIT").await;
     Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }.assert_returns("orders").await;
 }
 
