@@ -15,6 +15,7 @@ mod candidates;
 mod checker;
 mod postings;
 mod sources;
+mod sweep;
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -210,7 +211,7 @@ impl Loose {
     fn push(&mut self, entry: &[u8], key: &[u8], place: Option<Place>, is_untold: bool) -> &mut Candidate {
         self.bytes += size_of::<Candidate>() + entry.len() + key.len();
         let (entry, key) = (entry.to_vec(), key.to_vec());
-        self.candidates.push(Candidate { entry, key, is_untold, place, holder: Holder::Nobody });
+        self.candidates.push(Candidate { entry, key, is_untold, place, ..Candidate::default() });
         self.candidates.last_mut().expect("it has just been pushed")
     }
 }
@@ -339,7 +340,7 @@ impl Open {
     ) -> Result<(), Stop> {
         match self.checker.check(key, place)? {
             Verdict::Shown { .. } => {}
-            Verdict::Stale | Verdict::Marked | Verdict::Hidden => return Ok(()),
+            Verdict::Stale | Verdict::Dead | Verdict::Marked | Verdict::Hidden => return Ok(()),
             Verdict::Wide => return Err(Stop::GaveUp),
         }
         match entries_of(&*read.index, &self.checker.row, &mut self.entries)
@@ -384,8 +385,13 @@ impl Open {
                     _ => self.candidates.blame(candidate.holder, candidate.place),
                 },
                 Verdict::Stale => self.candidates.blame(candidate.holder, candidate.place),
+                Verdict::Dead => {
+                    self.candidates.blame(candidate.holder, candidate.place);
+                    self.candidates.note_dead();
+                }
                 Verdict::Marked => {
                     self.candidates.steps += 1;
+                    self.candidates.note_dead();
                     continue;
                 }
                 Verdict::Hidden => {}
