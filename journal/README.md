@@ -87,6 +87,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [324](324-marking-replaced-rows.md) Marking replaced rows by position
 - [325](325-disk-beside-a-standby.md) A replica's disk beside a standby's
 - [326](326-segments-for-counted-tables.md) Segments for tables with no key
+- [571](571-reads-among-a-jobs-segments.md) Reads among a job's segments
+- [572](572-a-backlog-is-sealed.md) Sealing a backlog of small commits
 
 ## Indexes
 
@@ -289,6 +291,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
 - [552](552-a-copy-beside-open-writers.md) A copy beside open writers
 - [553](553-pgoutput-tables-that-come-late.md) With `pgoutput`, tables that come late
+- [560](560-packers-and-cheaper-rows.md) Packers, rows with no `Value`, and a commit that reuses its memory
+- [561](561-workers-on-slices.md) Workers on slices of the WAL
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 
 ## Security

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use freshet_segments::index_runs::PrefixHash;
 use freshet_types::index::{Entries, Index};
@@ -24,6 +25,8 @@ const COPIED_ROW_BYTES_MAX: usize = 192;
 const ROW_BYTES_MAX: usize = 32 << 10;
 /// Sorting copies about this much of the log at a time, which is as long as a writer can wait.
 const SORTED_AT_ONCE_BYTES: usize = 32 << 10;
+/// The thread whose turn it is to sort may have a low priority. After this, another does the same work.
+const TURN_WAIT_MAX: Duration = Duration::from_millis(2);
 
 /// What all of a store's logs hold, in bytes.
 #[derive(Default)]
@@ -41,6 +44,8 @@ pub struct Log {
     keys: RwLock<HashedKeys>,
     /// One for each index of the list.
     sorted: Vec<RwLock<SortedLog>>,
+    /// For each too, held by whoever is sorting the next versions.
+    sorting: Vec<Mutex<()>>,
     /// How many of its candidates probes have looked at in vain.
     pub waste: AtomicU64,
 }
@@ -96,6 +101,7 @@ impl Log {
     pub fn new(list: Arc<IndexList>, memory: &Arc<LogMemory>) -> Log {
         let sorted = list.indexes.iter().map(|_| RwLock::default()).collect();
         Log {
+            sorting: list.indexes.iter().map(|_| Mutex::default()).collect(),
             list,
             memory: memory.clone(),
             written: Mutex::default(),
@@ -175,29 +181,32 @@ impl Log {
     /// all logs' entries take more than `bytes_max`.
     pub fn sort(&self, position: usize, bytes_max: usize) -> bool {
         let (index, sorted, end) = (&*self.list.indexes[position], &self.sorted[position], self.bytes());
-        loop {
+        while sorted.read().through < end {
+            // Whoever comes meanwhile would compute the same entries, and take the processor from the first.
+            let _turn = self.sorting[position].try_lock_for(TURN_WAIT_MAX);
             let from = sorted.read().through;
             if from >= end {
-                return true;
+                break;
             } else if self.memory.sorted.load(Relaxed) > bytes_max {
                 return false;
             }
-            // Entries are computed under no lock. Whoever is first enters them, and others discard theirs.
             let contents = self.copy_from(from);
             let (entries, untold) = entries_in(index, &contents);
             let (mut sorted, mut bytes) = (sorted.write(), 0);
-            if sorted.through == from {
-                sorted.through += contents.len();
-                for entry in entries {
-                    bytes += entry.memory_bytes() * usize::from(sorted.entries.insert(entry));
-                }
-                for key in untold {
-                    bytes += (2 * size_of_val(&key) + key.len()) * usize::from(sorted.untold.insert(key));
-                }
-                drop(sorted);
-                self.charge_sorted(bytes);
+            if sorted.through != from {
+                continue;
             }
+            sorted.through += contents.len();
+            for entry in entries {
+                bytes += entry.memory_bytes() * usize::from(sorted.entries.insert(entry));
+            }
+            for key in untold {
+                bytes += (2 * size_of_val(&key) + key.len()) * usize::from(sorted.untold.insert(key));
+            }
+            drop(sorted);
+            self.charge_sorted(bytes);
         }
+        true
     }
 
     /// False only if no version so far has the key with this hash.

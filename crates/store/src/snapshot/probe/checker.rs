@@ -13,6 +13,7 @@ use freshet_types::{Fault, Lsn, Op, WideRows};
 
 use super::candidates::Place;
 use super::sources::Sources;
+use super::sweep;
 use crate::combine::is_committed_by;
 use crate::engine::Access;
 use crate::layout::{Stored, Target};
@@ -33,6 +34,8 @@ pub enum Verdict {
     Shown { times: u64 },
     /// It has been replaced, cut or folded, and rewriting its holder would be rid of it.
     Stale,
+    /// The same, of a segment's version that no later snapshot shows either.
+    Dead,
     /// An earlier probe found it stale, so it has cost next to nothing.
     Marked,
     /// It does not count, and nothing is to be done about that.
@@ -60,6 +63,14 @@ pub struct Checker {
     target: Target,
     pub key: Vec<u8>,
     pub row: Vec<u8>,
+}
+
+/// A version that the snapshot shows in the place of a candidate's.
+#[derive(Clone, Copy)]
+struct Rival {
+    position: Lsn,
+    /// Marks hold from here on. With the probe's own commit they would be of no use to older probes.
+    commit: Lsn,
 }
 
 /// The store as it is now, which may be later than the probe's start.
@@ -119,7 +130,7 @@ impl Checker {
                 let piece = sources.set.get(segment).expect("it is one of the probe's");
                 let verdict = self.check_version(&sources, piece, number)?;
                 self.versions_checked += 1;
-                self.has_met_stale |= matches!(verdict, Verdict::Stale | Verdict::Marked);
+                self.has_met_stale |= matches!(verdict, Verdict::Stale | Verdict::Dead | Verdict::Marked);
                 Ok(verdict)
             }
             None => self.check_key(&sources, key),
@@ -148,7 +159,7 @@ impl Checker {
             _ if *key < piece.from[..] => return Ok(Verdict::Hidden),
             VersionStatus::Void => {
                 replaced.mark(piece.number, number, Lsn::ZERO);
-                return Ok(Verdict::Stale);
+                return sweep::note_stale(sources, piece).map(|()| Verdict::Dead);
             }
             status if !is_committed_by(status, lsn) => return Ok(Verdict::Hidden),
             _ if self.wide_rows.as_ref().is_some_and(|rows| rows.at(sources.table, key) > 0) => {
@@ -163,14 +174,17 @@ impl Checker {
                 (newest, false) => newest != Some(position),
             };
         let rival = match (is_replaced, is_uncontested) {
-            (true, _) => Some(Lsn::MAX),
+            (true, _) => Some(Rival { position: Lsn::MAX, commit: self.commit_found(lsn)? }),
             (false, true) => None,
             (false, false) => self.rival(sources, position, piece.number)?,
         };
-        if rival > Some(position) {
-            replaced.mark(piece.number, number, lsn);
-        }
-        if rival.is_some() {
+        if let Some(Rival { commit, .. }) = rival.filter(|rival| rival.position > position) {
+            replaced.mark(piece.number, number, commit);
+            if !is_replaced {
+                sweep::note_stale(sources, piece)?;
+            }
+            return Ok(Verdict::Dead);
+        } else if rival.is_some() {
             return Ok(Verdict::Stale);
         } else if !is_whole_row(op) {
             return self.combine(sources);
@@ -238,14 +252,20 @@ impl Checker {
         Ok((snapshot.find(&mut present.versions, &mut self.target)?, present.is_engine_alone))
     }
 
-    /// The position of a version of the key that one of the probe's segments shows: above `position`, or
+    /// The commit of the version that [`Checker::find`] has found in the engine alone, or else `lsn`.
+    fn commit_found(&mut self, lsn: Lsn) -> Result<Lsn, Fault> {
+        let Some(Present { versions, is_engine_alone: true }) = &mut self.present else { return Ok(lsn) };
+        let version = Stored::decode(versions.cursor.entry()?.expect("the cursor is at a version"))?;
+        Ok(versions.statuses.of(&version).commit_by(lsn).unwrap_or(lsn))
+    }
+
+    /// A version of the key that one of the probe's segments shows: above `position`, or
     /// at it in a segment whose number is below `owner`.
-    fn rival(&mut self, sources: &Sources, position: Lsn, owner: u64) -> Result<Option<Lsn>, Fault> {
-        let tree = sources.set.of(sources.table);
-        if tree.totals().highest_position < position {
+    fn rival(&mut self, sources: &Sources, position: Lsn, owner: u64) -> Result<Option<Rival>, Fault> {
+        if sources.set.of(sources.table).totals().highest_position < position {
             return Ok(None);
         }
-        for piece in tree.around(&self.key) {
+        for piece in sources.set.around(sources.table, &self.key) {
             let (summary, lowest) = (piece.summary(), if piece.number < owner { position } else { position + 1 });
             let is_only_version = piece.number == owner && summary.is_plain;
             if is_only_version || *summary.positions.end() < lowest || !sources.may_show(summary.staged_by) {
@@ -257,8 +277,8 @@ impl Checker {
             let cursor = cursor_of(&mut self.cursors, piece);
             cursor.seek(&self.key)?;
             while let Some(head) = cursor.head().filter(|head| head.key == self.key && head.position >= lowest) {
-                if is_committed_by(self.statuses.of_head(head), sources.snapshot.pin.lsn) {
-                    return Ok(Some(head.position));
+                if let Some(commit) = self.statuses.of_head(head).commit_by(sources.snapshot.pin.lsn) {
+                    return Ok(Some(Rival { position: head.position, commit }));
                 }
                 cursor.step()?;
             }
