@@ -135,10 +135,8 @@ impl Proofs {
         }
         let wanted_at = (self.last_commit.1 + PAUSE_IN_COMMITS).min(self.covered_at + LANDMARK_PERIOD_MIN);
         let due = self.next_landmark_at.max(wanted_at);
-        let segment = |lsn: Lsn| lsn.0 / self.segment_bytes;
-        let is_urgent = segment(position.needed_from()) > segment(position.last_commit.start) && self.asked_for != end;
         let bare = latest.filter(|it| it.fates.is_empty() && it.lsn != self.replaced && self.detour.is_none());
-        if !is_covered && self.coming.is_none() && (now >= due || is_urgent || bare.is_some()) {
+        if !is_covered && self.coming.is_none() && (now >= due || self.is_urgent(log) || bare.is_some()) {
             self.replaced = bare.map_or(self.replaced, |it| it.lsn);
             self.coming = Some(landmark::leave(sql).await?).filter(|landmark| !landmark.fates.is_empty());
             (self.next_landmark_at, self.asked_for) = (now + LANDMARK_PERIOD_MIN, end);
@@ -151,6 +149,13 @@ impl Proofs {
             waymarks.tend(log);
         }
         Ok(())
+    }
+
+    /// Whether the next frame lets the slot leave the last commit's file, and no landmark has been asked for since that commit.
+    pub fn is_urgent(&self, log: &Sequencer) -> bool {
+        let (position, segment) = (log.source_position(), |lsn: Lsn| lsn.0 / self.segment_bytes);
+        let commit = position.last_commit;
+        segment(position.needed_from()) > segment(commit.start) && self.asked_for != commit.end
     }
 
     fn send_through_primary(&self) -> (Task, oneshot::Receiver<Landmark>) {

@@ -50,8 +50,9 @@ impl Translation<'_> {
         mut mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
         let (mut awaited, mut waiting_mirror, mut asked_at) = (None::<Probe>, None, Instant::now());
-        let mut proofs =
+        let proofs =
             Proofs::start(&self.session.env, &self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
+        self.outlet.proofs = Some(proofs);
         let mut meter = CopyMeter::default();
         let mut are_roles_overdue = false;
         let mut has_inherited = !self.translator.log.catalog().kept_off_before.clone().without_tables().0.is_empty();
@@ -148,7 +149,7 @@ impl Translation<'_> {
                 translator.log.catalog_mut().kept_off_before.forget_columns();
             }
             protecting::save_judgements(&session.source, &mut translator.log);
-            proofs.tend(&mut translator.log, &mut outlet.sql).await?;
+            outlet.tend_proofs(&mut translator.log).await?;
             translator.log.commit_catalog();
             outlet.send_unless_empty(&mut translator.log).await?;
         }

@@ -530,10 +530,10 @@ async fn nor_does_a_slot_that_somebody_has_moved_on() {
     trio.assert_returns("orders").await;
 }
 
-/// The stream goes four files of the WAL past the commit at once, and the decoder is stopped.
-async fn stop_the_decoder_far_past(trio: &mut Trio, commit: &str) {
+/// Statements that make the commit, and go four files of the WAL past it at once.
+fn far_past(commit: &str) -> String {
     let switches = "SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal();".repeat(4);
-    stop_the_decoder_just_after(trio, &format!("BEGIN; {commit}; COMMIT; {switches}")).await;
+    format!("BEGIN; {commit}; COMMIT; {switches}")
 }
 
 /// After a restore, to two files past the place of the lost commit, which then goes.
@@ -555,17 +555,24 @@ async fn move_the_slot_on(trio: &Trio) {
 async fn nor_one_that_is_moved_to_before_the_next_landmark() {
     let mut trio = Trio::start(ORDERS).await;
     let backup = trio.back_up().await;
-    stop_the_decoder_far_past(&mut trio, LOST).await;
+    stop_the_decoder_just_after(&mut trio, &far_past(LOST)).await;
     put_back(&mut trio, &backup).await;
     move_the_slot_on(&trio).await;
     trio.decoder.restart().await;
     assert_eq!(trio.read("SELECT note FROM orders").await, ["in its place"]);
 }
 
+/// After the first landmark, a mere pause in the commits brings none for ten seconds.
 #[tokio::test]
 async fn a_landmark_is_left_before_the_slot_lets_go_of_the_last_commit() {
     let mut trio = Trio::start(ORDERS).await;
-    stop_the_decoder_far_past(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
+    let xid = &trio.run("INSERT INTO orders VALUES (1, 'first') RETURNING pg_current_xact_id()").await[0];
+    wait_for_a_landmark_after(&trio, xid).await;
+    let before = &trio.run("SELECT pg_current_wal_insert_lsn()").await[0];
+    trio.run(&far_past("UPDATE orders SET note = 'kept'")).await;
+    let has_let_go = format!("coalesce(confirmed_flush_lsn, restart_lsn) - '{before}' > pg_size_bytes('32 MB')");
+    trio.wait_on_source(&format!("bool_or({has_let_go}) FROM pg_replication_slots")).await;
+    trio.decoder.kill();
     drop_slots(&trio.postgres).await;
     recycle_wal(&trio).await;
     trio.postgres.restart().await;
