@@ -67,13 +67,16 @@ async fn so_does_the_only_replica_while_a_fresh_copy_fills_its_next_store() {
 }
 
 /// Readers are then held for a while yet where the copy began: at the old rows, or in a new store at none.
+/// The migrations rest only once both replicas show the copy, since a decoder that is short of processors falls behind them.
 #[tokio::test]
 async fn a_fresh_copy_that_ends_amid_migrations_makes_no_replica_ready_or_fresh_before_it_shows() {
     let mut trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1, '0')")).await;
     let (bounded, migrator) = (trio.catch_up(&trio.replica).await, trio.postgres.connect().await);
     sql(&bounded, "SET max_staleness = '500ms'").await;
+    let rest = tokio::sync::Mutex::new(());
     let migrating = async {
         loop {
+            drop(rest.lock().await);
             sql(&migrator, "CREATE VIEW passing AS SELECT 1").await;
             sql(&migrator, "DROP VIEW passing").await;
         }
@@ -102,8 +105,14 @@ async fn a_fresh_copy_that_ends_amid_migrations_makes_no_replica_ready_or_fresh_
             sql(&writer, "COMMIT").await;
             let first = async || note_unless_refused(&connect(&new.url()).await.ok()?).await;
             let fresh = async || note_unless_refused(&bounded).await;
-            let answers = tokio::join!(wait_for("a first answer", first), wait_for("a fresh answer", fresh));
-            assert_eq!(answers, (round.into(), round.into()));
+            let any = async || note_unless_refused(&connect(&trio.replica.url()).await.ok()?).await;
+            let both_show_it = async {
+                assert_eq!(wait_for("a first answer", first).await, round);
+                wait_for("the copy to show", async || any().await.filter(|note| note == round)).await;
+                rest.lock().await
+            };
+            let (_resting, answer) = tokio::join!(both_show_it, wait_for("a fresh answer", fresh));
+            assert_eq!(answer, round);
         }
     };
     tokio::select! { () = migrating => {}, () = story => {} }
