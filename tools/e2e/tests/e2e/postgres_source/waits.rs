@@ -158,7 +158,7 @@ async fn no_commit_is_released_on_our_word_before_the_decoder_has_seen_that_it_i
     sql(&source, ORDERS).await;
     let (relay, is_to_be_held, is_held) = (Relay::to(&postgres.address).await, Cell::new(false), Cell::new(false));
     let hold = async |request: &str| {
-        if is_to_be_held.get() && request.contains("synchronous_standby_names") {
+        if is_to_be_held.get() && request.contains("EXECUTE probe") {
             is_held.set(true);
             pending().await
         }
