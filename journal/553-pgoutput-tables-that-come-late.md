@@ -20,5 +20,9 @@ The first has rows that are never sent, and its commit may not be sent either. T
 
 ## A start while the source is away
 
-With `--max-source-silence 0` a replica now answers after three seconds with no position. It must first show all that an upstream has reported.
+With `--max-source-silence 0` a replica was made to answer after three seconds with no position, once it showed all that an upstream had reported.
 To answer with no upstream at all was not chosen: after a crash it would show less than before.
+
+**That was taken back,** since it broke promise 6 for those who already give the flag. A replica shows commits before it syncs them, and an old disk looks like
+the latest. So neither it nor an upstream that has also restarted can tell how much was shown. Nor can any node but the source tell what that has acknowledged.
+A sound form needs a flag of its own, and a limit to the promise that only its users take on.

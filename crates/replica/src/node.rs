@@ -145,8 +145,6 @@ impl Parts {
 #[derive(Clone, Default)]
 pub(crate) struct Activity {
     pub upstream: Option<String>,
-    /// The furthest that any upstream has said that its commit log goes.
-    pub upstreams_end: Option<Lsn>,
     pub base_backup: Option<CopyProgress>,
     pub base_backups: u64,
     pub refills: u64,

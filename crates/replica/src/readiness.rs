@@ -3,30 +3,21 @@
 //!
 //! Invariant: after each such doubt the store answers nothing, not even from its catalog, until it shows a position
 //! that was asked for after the doubt.
-//!
-//! A replica with no bound on its source's silence has one exception, at its start: if the source is away, it answers
-//! once it shows all that its upstreams have.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use freshet_net::peer::{Broken, RETRY_PAUSE, Reach, WhileBehind};
 use freshet_store::Store;
 use freshet_stream::Stream;
 use freshet_types::database::View;
 use freshet_types::{Fault, Tip};
-use tokio::time::Instant;
-use tracing::{info, warn};
+use tracing::info;
 
 use crate::narrowed_copies;
 use crate::node::Node;
-use crate::source_history::has_source_rows;
 use crate::upstreams::{self, HOPS_MAX};
-
-/// A source that has given no position for this long is taken to be away.
-const AWAY_AFTER: Duration = Duration::from_secs(3);
 
 /// Waits for a decoder that lags, and calls `note_lag` each time that it says so.
 async fn ask_position(node: &Node, stream: &Stream, reach: Reach, note_lag: impl Fn() + Sync) -> Result<Tip, Broken> {
@@ -92,7 +83,6 @@ fn warn_of_loss(node: &Node) {
 }
 
 async fn become_ready(node: &Node, stream: &Stream, store: &Store, doubts: u64, has_answered: &mut bool) -> Infallible {
-    let began = Instant::now();
     let (target, asked) = loop {
         let (asked, withdrawal) = (node.env.clock.moment(), node.source_history.standing_withdrawal());
         if let Ok(target) = ask_position(node, stream, Reach::NamedPrimary, || ()).await {
@@ -100,8 +90,6 @@ async fn become_ready(node: &Node, stream: &Stream, store: &Store, doubts: u64, 
             if store.has_applied(target) && node.source_history.admit(target, withdrawal) {
                 break (target, asked);
             }
-        } else if !*has_answered && began.elapsed() > AWAY_AFTER {
-            *has_answered = answer_without_source(node, stream, store);
         }
         tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
     };
@@ -122,18 +110,4 @@ async fn become_ready(node: &Node, stream: &Stream, store: &Store, doubts: u64, 
     }
     info!(at = %target.lsn, "caught up with the primary; answering queries");
     std::future::pending().await
-}
-
-/// Makes the replica ready with no word from the source, if that is allowed and nothing is in doubt. Returns whether it has.
-fn answer_without_source(node: &Node, stream: &Stream, store: &Store) -> bool {
-    let is_allowed = node.options.source_silence_max.is_zero() && has_source_rows(store);
-    let Some(upstreams_end) = node.activity.lock().upstreams_end.filter(|_| is_allowed) else { return false };
-    let mut parts = node.parts.write();
-    let shows_all = parts.newest_shown().is_some_and(|shown| shown.lsn() >= upstreams_end.max(stream.received()));
-    let may_answer = shows_all && *node.doubts.borrow() == 0 && node.source_history.withdrawn().is_none();
-    if may_answer {
-        parts.note_ready();
-        warn!("the source is away; answering queries all the same, as --max-source-silence 0 allows");
-    }
-    may_answer
 }

@@ -118,9 +118,6 @@ async fn watch(node: &Node, stream: &Stream, follower: &Follower, index: usize, 
         node.has_upstream.send_replace(true);
         match node.source_history.hear(&node.options.upstreams[index], &report, stream) {
             Ok(()) => {
-                let mut activity = node.activity.lock();
-                activity.upstreams_end = activity.upstreams_end.max(Some(report.commits));
-                drop(activity);
                 node.hear_vouch(&report, made_after, stream.tip());
                 node.judge_outdated_copies(&report);
                 choice.lock().on_report(index, report);

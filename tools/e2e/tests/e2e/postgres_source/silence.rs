@@ -84,28 +84,6 @@ async fn a_decoder_without_its_source_vouches_for_nothing_until_that_is_back() {
 }
 
 #[tokio::test]
-async fn a_replica_with_no_bound_starts_while_the_source_is_away_and_shows_all_that_its_decoder_has() {
-    let mut trio = Trio::start(ORDERS).await;
-    let mut bounded = Node::replica(&[&trio.decoder], &[]).await;
-    trio.replica.kill();
-    trio.run("INSERT INTO orders VALUES (1, 'missed')").await;
-    trio.assert_same_on(&bounded, "orders").await;
-    bounded.kill();
-    trio.postgres.crash();
-
-    bounded.start();
-    trio.replica.flags.extend(["--max-source-silence".into(), "0".into()]);
-    trio.replica.restart().await;
-    let reader = trio.replica.connect().await;
-    assert_eq!(sql(&reader, NOTES).await, ["missed"]);
-    assert!(!bounded.status().await.ready);
-
-    trio.postgres.restart().await;
-    trio.run("INSERT INTO orders VALUES (2, 'later')").await;
-    trio.assert_same("orders").await;
-}
-
-#[tokio::test]
 async fn a_vouch_passes_through_replicas_and_they_cannot_keep_it_young_between_them() {
     let mut trio = Trio::start(ORDERS).await;
     let below = Node::replica(&[&trio.replica], &[]).await;
