@@ -39,5 +39,5 @@ A table with `REPLICA IDENTITY FULL` and no key has no balance, and is copied.
 ## What is left
 
 An index leaves no trace if it is made, used and dropped in one transaction, or between two polls. Such an index is sound, so only the transaction's own rows are at risk.
-An older one that is dropped unseen has the table counted, unless that has no key or is truncated too. PostgreSQL 19's `REPACK` needs no index, and
+An older one that is dropped unseen has the table counted, unless that is truncated too, or [has no key and is read with `pgoutput`](bugs/rows-that-cluster-loses-stay-if-its-index-is-dropped.md). PostgreSQL 19's `REPACK` needs no index, and
 was not tried after a rollback.

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::access_paths::Clustering;
 use crate::catalog::Catalog;
-use crate::catalog_change::{Object, RowsAfter};
+use crate::catalog_change::{Object, Place, RowsAfter};
 use crate::pgoutput::Oid;
 use crate::schema::TableSchema;
 
@@ -30,7 +30,8 @@ pub(crate) enum Sign {
 }
 
 /// The tables that must be counted once a change of these `objects` has been applied to the `known` ones.
-pub(crate) fn tables_to_count(known: &Catalog, objects: &[Object]) -> Vec<(Oid, Sign)> {
+pub(crate) fn tables_to_count(known: &Catalog, objects: &[Object], place: &Place) -> Vec<(Oid, Sign)> {
+    let may_be_truncation = matches!(place, Place::Between { .. });
     let mut later_paths = FxHashMap::default();
     for object in objects {
         if let Object::AccessPaths(oid, paths) = object {
@@ -54,8 +55,8 @@ pub(crate) fn tables_to_count(known: &Catalog, objects: &[Object]) -> Vec<(Oid, 
         if is_due || has_other_key || before.may_have_run_until(later) {
             return Some((schema.oid, Sign::Other));
         }
-        // A table with no key is copied instead, and that cannot be called off.
-        (has_key && before.loses_an_index_until(later)).then_some((schema.oid, Sign::LostIndex))
+        // A table with no key is copied instead, and a `TRUNCATE` could not call that off.
+        ((has_key || !may_be_truncation) && before.loses_an_index_until(later)).then_some((schema.oid, Sign::LostIndex))
     };
     objects.iter().filter_map(to_count).collect()
 }

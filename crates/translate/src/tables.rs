@@ -117,7 +117,7 @@ impl Tables {
         if bears_on_queries {
             self.outdate_mirror(log, after_reading);
         }
-        let clustered = clustering::tables_to_count(log.catalog(), &objects);
+        let clustered = clustering::tables_to_count(log.catalog(), &objects, &place);
         match place {
             Place::Between { until, landmark, .. } => {
                 if bears_on_queries {

@@ -243,3 +243,19 @@ async fn a_job_that_takes_a_tables_key_away_leaves_rows_that_the_vacuum_can_read
     trio.run(&format!("TRUNCATE orders; {first} {without_key}")).await;
     trio.assert_returns("orders").await;
 }
+
+/// The index takes the mark of `CLUSTER` with it, and only a table with a key can be counted.
+#[tokio::test]
+async fn rows_that_a_cluster_loses_leave_a_table_with_no_key_whose_index_is_dropped() {
+    let keyless = "CREATE TABLE keyless (id int, note text); ALTER TABLE keyless REPLICA IDENTITY FULL;
+                   CREATE INDEX by_id ON keyless (id); INSERT INTO keyless VALUES (0)";
+    let trio = Trio::following(keyless).await;
+    trio.assert_returns("keyless").await;
+    trio.run(
+        "BEGIN; INSERT INTO keyless SELECT generate_series(1, 10);
+         SAVEPOINT edit; UPDATE keyless SET note = 'undone'; ROLLBACK TO edit;
+         CLUSTER keyless USING by_id; DROP INDEX by_id; COMMIT",
+    )
+    .await;
+    trio.assert_returns("keyless").await;
+}
