@@ -343,6 +343,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
 - Fixed: [Rows that `CLUSTER` drops through a broken index stayed on replicas](rows-that-cluster-drops-stay-on-replicas.md)
+- Fixed: [Rows that `CLUSTER` loses stay in a table with no key, if its index is dropped at once](rows-that-cluster-loses-stay-if-its-index-is-dropped.md)
 - Fixed: [Rows that PostgreSQL's `CLUSTER` loses stayed on replicas](rows-that-cluster-loses-stay-on-replicas.md)
 - Fixed: [Rows with an `interval(3)` were refused](rows-with-an-interval-of-a-precision-are-refused.md)
 - Fixed: [A safe cast was refused for the word `unknown`](safe-cast-fails-for-the-word-unknown.md)
@@ -928,6 +929,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`certify` signed with another authority's key](certify-takes-another-authoritys-key.md)
 - Fixed: [`source check` passed a source that had closed a function to the decoder](check-passes-a-source-that-cannot-be-followed.md)
 - Fixed: [psycopg failed to close a named cursor that had run no query](closing-an-unused-named-cursor-fails.md)
+- Fixed: [A cursor on a parent does not wait for a partition that is being copied](cursor-does-not-wait-for-a-partition.md)
 - Fixed: [DECLARE failed beside a migration](declare-fails-beside-a-migration.md)
 - Fixed: [JDBC and asyncpg never recovered from ADD COLUMN](drivers-never-recover-from-a-migration.md)
 - Fixed: [Logins are refused for a moment after a login trigger's function is dropped or renamed](dropped-login-trigger-refuses-logins.md)

@@ -92,7 +92,7 @@ impl Session<'_> {
         let mut wait = Box::pin(await_definitions(&query.wording.text, &self.context));
         attend(requests, replies, &self.context.interrupt, wait.as_mut()).await?;
         drop(wait);
-        let body = self.prepare(Some(Command::Data(query.statement.clone())), &wording).await?;
+        let body = self.plan_statement(query.statement.clone(), &wording, true).await?;
         if body.signature().parameters.len() > parameters.len() {
             return Err(freshet_sql::error::no_parameter(format_args!("${}", parameters.len() + 1)));
         }

@@ -164,13 +164,30 @@ impl Session<'_> {
         }
     }
 
-    pub(super) async fn prepare(&mut self, command: Option<Command>, wording: &Wording) -> SqlResult<Body> {
-        if let Some(Command::Data(statement)) = command {
+    /// A query that `takes_snapshot` will run in the view that it is planned in, and so must wait for its partitions now.
+    pub(super) async fn plan_statement(
+        &mut self,
+        statement: Arc<syntax::Statement>,
+        wording: &Wording,
+        takes_snapshot: bool,
+    ) -> SqlResult<Body> {
+        self.context.needs_all_partitions = takes_snapshot;
+        let prepared = {
             let Client { requests, replies } = &mut *self.client;
             let work = pin!(Plan::prepare(wording, statement, Block::query(&mut self.block), &self.context));
-            let (plan, view) = attend(requests, replies, &self.context.interrupt, work).await?;
-            self.parsed_in = view;
-            return Ok(Body::Planned(plan));
+            attend(requests, replies, &self.context.interrupt, work).await
+        };
+        self.context.needs_all_partitions = false;
+        let (plan, view) = prepared?;
+        self.parsed_in = view;
+        Ok(Body::Planned(plan))
+    }
+
+    pub(super) async fn prepare(&mut self, command: Option<Command>, wording: &Wording) -> SqlResult<Body> {
+        if let Some(Command::Data(statement)) = command {
+            let takes_snapshot =
+                !self.has_queried() && matches!(isolation_of(self.isolation()), Ok(Isolation::RepeatableRead));
+            return self.plan_statement(statement, wording, takes_snapshot).await;
         }
         let parameters = match &command {
             Some(Command::Declare { query, .. }) => {

@@ -187,6 +187,15 @@ async fn a_query_that_prunes_a_partition_does_not_wait_for_its_copy() {
     let timed_out = replica.simple_query(&format!("SET statement_timeout = '100ms'; {whole}")).await.unwrap_err();
     assert_eq!(timed_out.code(), Some(&SqlState::QUERY_CANCELED), "it waits");
 
+    // These keep the snapshot that they are planned in, and so must wait before they know what they prune.
+    let declare = format!("BEGIN; SET statement_timeout = '100ms'; DECLARE listed CURSOR FOR {whole}");
+    let timed_out = trio.replica.connect().await.simple_query(&declare).await.expect_err("the cursor waits");
+    assert_eq!(timed_out.code(), Some(&SqlState::QUERY_CANCELED));
+    let in_snapshot = trio.replica.connect().await;
+    sql(&in_snapshot, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET statement_timeout = '100ms'").await;
+    let timed_out = in_snapshot.prepare(&whole).await.expect_err("the first statement waits");
+    assert_eq!(timed_out.code(), Some(&SqlState::QUERY_CANCELED));
+
     sql(&writer, "COMMIT").await;
     trio.assert_returns("voyages").await;
 }
