@@ -296,6 +296,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [560](560-packers-and-cheaper-rows.md) Packers, rows with no `Value`, and a commit that reuses its memory
 - [561](561-workers-on-slices.md) Workers on slices of the WAL
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
+- [610](610-two-tests-that-raced-with-the-decoder.md) Two tests that raced with the decoder
 
 ## Security
 

@@ -152,6 +152,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`<<= ANY` and `@> ANY` were syntax errors](containment-with-any-is-a-syntax-error.md)
 - Fixed: [`COPY` accepted mixed line endings](copy-accepts-mixed-line-endings.md)
 - Fixed: [`COPY` blamed the table for a missing schema](copy-blames-the-table-for-a-missing-schema.md)
+- Fixed: [A count by an index with `INCLUDE` took equal keys for the same value](count-takes-equal-keys-for-the-same-value.md)
 - Fixed: [Counting `pg_terminate_backend` ended no session](counted-terminations-end-no-session.md)
 - Fixed: [A crash of the source repeated a commit that was older than the slot](crash-repeats-a-commit-older-than-the-slot.md)
 - Fixed: [A cursor did not wait for a function that had just been replaced](cursor-does-not-wait-for-a-replaced-function.md)
@@ -200,6 +201,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](function-is-told-a-position-beyond-its-snapshot.md)
+- **Open:** [A function of one table's row takes the row of another table with the same columns](function-takes-the-row-of-another-table.md)
 - Fixed: [A call of one argument is refused if a type in any schema has its function's name](function-with-a-types-name-is-refused.md)
 - Fixed: [Text made from a function's `"char"` had the collation `C`](functions-char-gives-its-text-the-c-collation.md)
 - Fixed: [A generated column was computed without its writer's settings](generated-column-depends-on-writers-settings.md)

@@ -30,6 +30,7 @@ pub(crate) use self::kept::{KeptIndex, Kind};
 pub use self::node::Indexes;
 pub(crate) use self::node::TableIndexes;
 pub(crate) use self::part::{Appended, Form, Part, Tokens};
+pub(crate) use self::restore::is_exact;
 pub(crate) use self::spans::Span;
 pub(crate) use self::state::IndexState;
 pub(crate) use self::statistics::rows_within;

@@ -68,7 +68,7 @@ pub fn append_nulls(count: usize, row: &mut Vec<u8>) {
 }
 
 /// Whether a key of this type gives back the very value that it was made of.
-fn is_exact(ty: Type) -> bool {
+pub fn is_exact(ty: Type) -> bool {
     use Type::*;
     matches!(ty, Bool | Int2 | Int4 | Int8 | Text | Varchar(_) | Uuid | Date | Time | Timestamp | TimestampTz | Enum(_))
 }

@@ -14,7 +14,7 @@ use freshet_value::compare::Comparison;
 use super::ordering::is_never_cut;
 use super::terms::{Bound, Side};
 use super::{Search, Sought};
-use crate::indexes::{Form, Part};
+use crate::indexes::{Form, Part, is_exact};
 use crate::plan::walk::{each_column, is_same};
 use crate::scalar::Expr;
 
@@ -32,11 +32,12 @@ impl Search {
                 && matches!(part.value, Expr::Column(input) if self.first + self.index.columns[input] == slot)
         };
         let (constants, rest) = self.index.parts.split_at(self.constant_parts);
+        // One key may stand for values that a condition can tell apart, as `1.0` and `1.00`.
+        let has_one_value = |slot| constants.iter().any(|part| is_part(part, slot) && is_exact(part.ty));
         let mut reads_only_constants = true;
         each_column(condition, |slot| {
             let own = slot.checked_sub(self.first).filter(|&column| column < table.columns.len());
-            reads_only_constants &=
-                own.is_none_or(|column| self.index.fixes(column)) || constants.iter().any(|part| is_part(part, slot));
+            reads_only_constants &= own.is_none_or(|column| self.index.fixes(column)) || has_one_value(slot);
         });
         let is_bound = |own: &Expr, asked: Comparison, limit: &Expr| {
             let is_that = |bound: &Bound| matches!(bound, Bound::Compare { comparison, side: Side::Key, value } if *comparison == asked && is_same(value, limit));

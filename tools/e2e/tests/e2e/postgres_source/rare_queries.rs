@@ -2,7 +2,7 @@
 
 use super::Trio;
 use super::right_or_refused::{Answers, ask, assert_right, assert_right_or_refused};
-use crate::harness::{Shows, connect, expect_failure, sql};
+use crate::harness::{Shows, connect, expect_failure, sql, wait_for};
 
 async fn answers(schema: &str, queries: &[&str]) -> Vec<Answers> {
     Answers::to_each(&Trio::start(schema).await, queries).await
@@ -981,4 +981,21 @@ async fn what_only_postgres_has_is_refused_and_not_called_a_mistake() {
     let answers = answers(SHARES, &queries).await;
     assert_right_or_refused(&answers);
     assert_right(&answers[..1]);
+}
+
+#[tokio::test]
+async fn a_function_of_one_tables_row_takes_no_row_of_another() {
+    let schema = "CREATE TABLE staff (id int PRIMARY KEY, name text); CREATE TABLE guests (LIKE staff INCLUDING ALL);
+        INSERT INTO guests VALUES (1, 'Ann');
+        CREATE FUNCTION badge(staff) RETURNS text LANGUAGE sql AS $$SELECT 'staff: ' || $1.name$$";
+    let trio = Trio::start(schema).await;
+    trio.catch_up(&trio.replica).await;
+    let answer =
+        async |url: &str| wait_for("an answer", async || ask(url, &["SELECT badge(guests) FROM guests"]).await).await;
+    assert!(answer(&trio.postgres.url()).await.is_err());
+    let ours = answer(&trio.replica.url()).await;
+    expect_failure("function-takes-the-row-of-another-table", Shows::Saying("staff: Ann"), async {
+        assert!(ours.is_err(), "{ours:?}")
+    })
+    .await;
 }

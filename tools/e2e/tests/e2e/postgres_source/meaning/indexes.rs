@@ -183,3 +183,15 @@ async fn an_index_carries_the_exact_values_of_its_include() {
         pair.compare(&[query; 3].join("\n")).await;
     }
 }
+
+/// Entries are counted unread only once a table's first reads have paid for its map, so each query is repeated.
+#[tokio::test]
+async fn a_count_tells_apart_the_carried_values_of_one_key() {
+    let pair = Pair::start().await;
+    pair.change(&format!("{PARCELS}; CREATE INDEX by_fee ON parcels (fee) INCLUDE (id)")).await;
+    await_state(&pair.trio.replica, "by_fee", &["ready"]).await;
+    for condition in ["scale(fee) = 0", "fee::text = '2.00'"] {
+        let query = format!("SELECT count(*) FROM parcels WHERE fee = 2 AND {condition}");
+        pair.compare(&[&*query; 10].join("\n")).await;
+    }
+}
