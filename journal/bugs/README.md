@@ -278,6 +278,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An outer table's `*` in a subquery is `42P01`](outer-tables-star-is-called-missing.md)
 - Fixed: [A row variable ignored its type's own cast](own-cast-is-ignored-for-a-row-variable.md)
 - Fixed: [A literal default was read again by each session that inserts](own-defaults-are-read-again.md)
+- **Open:** [With `pg_catalog` late in the search path, a built-in configuration of text search is used in place of the source's own of that name](own-text-search-configuration-hides-no-built-in-one.md)
 - Fixed: [A page called its function for rows past its limit](page-calls-its-function-for-rows-past-the-limit.md)
 - Fixed: [Paging changed which rows `DISTINCT ON` kept](paging-changes-the-rows-of-distinct-on.md)
 - Fixed: [A parameter in a `FILTER` lost its time of day](parameter-in-a-filter-loses-its-time-of-day.md)

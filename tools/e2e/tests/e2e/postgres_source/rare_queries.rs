@@ -999,3 +999,17 @@ async fn a_function_of_one_tables_row_takes_no_row_of_another() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_configuration_of_text_search_may_hide_a_built_in_one() {
+    let trio = Trio::start(
+        "CREATE TABLE notes (id int PRIMARY KEY); CREATE TEXT SEARCH CONFIGURATION english (COPY = simple)",
+    )
+    .await;
+    let statements = ["SET search_path = public, pg_catalog", "SELECT to_tsvector('english', 'running')"];
+    let answers = [Answers::to(&trio, &statements).await];
+    expect_failure("own-text-search-configuration-hides-no-built-in-one", Shows::Saying("'run':1"), async {
+        assert_right_or_refused(&answers)
+    })
+    .await;
+}
