@@ -328,6 +328,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
 - [600](600-a-record-of-statements.md) A record of statements
 - [601](601-what-monitors-are-told.md) What monitors are told
+- [620](620-a-second-look-at-the-new-surface.md) A second look at the record of statements, the new forms, waits and the mirror
 
 ## Testing
 

@@ -215,6 +215,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function that ignores a set-returning argument gave three rows for one](ignored-set-argument-gives-extra-rows.md)
 - Fixed: [A setting that a function in an index had changed spoiled the copied values](index-function-changes-copied-values.md)
 - Fixed: [An index on an expression with 0 served one with -0](index-is-taken-for-an-expression-with-minus-zero.md)
+- Fixed: [An index of a float's text missed rows while `extra_float_digits` was under 1](index-of-a-floats-text-misses-rows.md)
 - Fixed: [An index on a function was built in UTC](index-on-a-function-is-built-in-utc.md)
 - Fixed: [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](information-schemas-types-are-refused-under-other-styles.md)
@@ -467,6 +468,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
 - **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
+- Fixed: [The count of reports told a role how many rows a view or a function hides](count-of-reports-tells-of-hidden-rows.md)
 - Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](crash-in-the-cap-wipes-the-trace-of-a-protection.md)
 - Fixed: [`CURRENT_ROLE` was taken for a column](current-role-is-taken-for-a-column.md)
 - Fixed: [A cursor kept the current_schema of its declaration](cursor-keeps-the-schema-of-its-declaration.md)
@@ -483,6 +485,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An excluded table was replicated if it was renamed after a decoder's short first start](excluded-table-renamed-after-a-short-first-start-is-replicated.md)
 - Fixed: [An `--exclude` that matched no table was accepted in silence](exclusion-that-matches-nothing-is-silent.md)
 - Fixed: [`EXPLAIN ANALYZE` showed values that a view hides](explain-analyze-shows-denied-values.md)
+- **Open:** [Whether `EXPLAIN ANALYZE` is refused tells a role if a view hides many rows](explain-analyze-tells-of-a-views-hidden-rows.md)
 - Fixed: [`EXPLAIN` showed the result of a closed function](explain-shows-a-closed-functions-result.md)
 - Fixed: [A row that was never fetched set the tenant](fetchval-sets-the-tenant-of-a-row-it-never-got.md)
 - Fixed: [A kept call had a table's old columns](function-keeps-a-columns-old-type.md)
@@ -951,6 +954,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`--log warning` turned the log off, and four other slips passed in silence](mistyped-settings-pass-in-silence.md)
 - Fixed: [After SET ROLE, a monitoring role lost its login's sessions](monitoring-role-loses-its-own-sessions.md)
 - Fixed: [On Freshet's own primary, one transaction with hundreds of changes of definitions is refused for lack of memory](one-migration-fills-the-share-of-definitions.md)
+- **Open:** [A parameter that is declared by the oid of one of the source's own types is refused](parameter-of-the-sources-own-type-is-refused.md)
 - Fixed: [An unused sequence failed `pg_dump`](pg-dump-fails-for-an-unused-sequence.md)
 - Fixed: [A domain's default, a text search configuration or a table with no columns failed `pg_dump`](pg-dump-fails-for-ordinary-schemas.md)
 - **Open:** [`pg_dump` of a replica or a kept copy fails once the source is lost, if there is a sequence](pg-dump-fails-once-the-source-is-lost.md)
@@ -970,6 +974,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`status` did not name the standby that held commits back](status-does-not-name-the-standby-that-holds-commits.md)
 - Fixed: [A temporary table on the source failed JDBC's metadata of all schemas](temporary-table-on-the-source-fails-jdbc-metadata.md)
 - Fixed: [A session's own settings could take only 8 kB](tenant-settings-over-8-kb-are-refused.md)
+- **Open:** [`pg_ls_waldir()`, `pg_settings.short_desc` and another database's size are placeholders](three-answers-for-monitors-are-placeholders.md)
 - Fixed: [New checks refused `1x` behind PostgreSQL 14, a writer's `LOCK`, and an array of `cardinal_number`](three-forms-that-new-checks-refused.md)
 - Fixed: [A change of time zone ended a cursor of integers](time-zone-ends-a-cursor-of-integers.md)
 - Fixed: [A TRUNCATE of one table failed all of `freshet verify`](truncate-of-one-table-fails-verify.md)

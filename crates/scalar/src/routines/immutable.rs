@@ -35,7 +35,9 @@ pub fn is_same_everywhere(node: &Expr, locale: &Locale) -> bool {
             is_self_contained && call.types.iter().all(prints_alike) && !varies(&call.returns())
         }
         Expr::Cast { from, to, .. } => converts_alike_everywhere(*from, *to),
-        Expr::Output(_, ty) => prints_alike(ty),
+        Expr::Output(_, ty) => prints_alike(ty) && !has_floats(ty),
+        Expr::Generic(call, _) if may_print_floats(&call.types, call.returns) => false,
+        Expr::Polymorphic(call, _) if may_print_floats(&call.types, call.returns) => false,
         Expr::Generic(call, _) => call.returns != Type::Text || call.types.iter().all(prints_alike),
         // A range is held in UTC.
         Expr::Polymorphic(call, _) if call.function.name == "tstzrange" => true,
@@ -47,12 +49,22 @@ pub fn is_same_everywhere(node: &Expr, locale: &Locale) -> bool {
     }
 }
 
-/// Whether a cast is the same under any time zone, `IntervalStyle` and `bytea_output`. A date that
-/// depends on `DateStyle` is not read in an index's locale at all.
+/// Whether a cast is the same under any time zone, `IntervalStyle`, `bytea_output` and `extra_float_digits`.
+/// A date that depends on `DateStyle` is not read in an index's locale at all.
 pub fn converts_alike_everywhere(from: Type, to: Type) -> bool {
     let [inner_from, inner_to] = [from, to].map(|ty| element_type(ty).unwrap_or(ty));
     let prints_interval = inner_from == Type::Interval && is_string(inner_to);
-    prints_alike(&from) && !varies(&to) && !prints_interval
+    prints_alike(&from) && !varies(&to) && !prints_interval && !may_print_floats(&[from], to)
+}
+
+/// Whether a result of this type may have the text of a float among the arguments.
+fn may_print_floats(arguments: &[Type], result: Type) -> bool {
+    let result = element_type(result).unwrap_or(result);
+    (is_string(result) || matches!(result, Type::Json | Type::Jsonb)) && arguments.iter().any(has_floats)
+}
+
+fn has_floats(ty: &Type) -> bool {
+    matches!(element_type(*ty).unwrap_or(*ty), Type::Float4 | Type::Float8)
 }
 
 fn varies(ty: &Type) -> bool {

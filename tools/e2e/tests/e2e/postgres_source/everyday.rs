@@ -1,8 +1,10 @@
 //! Forms and settings that unmodified software sends, and that a standby answers.
 
+use tokio_postgres::types::{Kind, Type};
+
 use super::Trio;
 use super::locales::answer;
-use crate::harness::assert_mentions;
+use crate::harness::{Shows, assert_mentions, expect_failure, sql, wait_for};
 
 const PORTS: &str = r#"
     CREATE TABLE ports (id int PRIMARY KEY, mac macaddr, address inet, path varchar(40)[], vlans int4range[]);
@@ -72,4 +74,37 @@ async fn every_value_of_extra_float_digits_is_followed_and_refuses_only_what_it_
     for digits in (-15..=4).rev() {
         sessions.assert_same(&format!("SET extra_float_digits = {digits}{queries}")).await;
     }
+}
+
+#[tokio::test]
+async fn an_index_of_a_floats_text_loses_no_row_under_extra_float_digits() {
+    let trio = Trio::start(
+        "ALTER DATABASE postgres SET extra_float_digits = 0; SET extra_float_digits = 0;
+         CREATE TABLE spots (id int PRIMARY KEY, x float8); INSERT INTO spots SELECT g, g / 7::float8 FROM generate_series(1, 6000) g;
+         CREATE FUNCTION label(x float8) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN x; END';
+         CREATE FUNCTION listed(x float8) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN concat(x, ';'); END$$;
+         CREATE INDEX ON spots ((x::text)); CREATE INDEX ON spots (label(x)); CREATE INDEX ON spots (listed(x));
+         CREATE INDEX by_whole ON spots ((x::int))",
+    )
+    .await;
+    trio.assert_returns("spots").await;
+    let sessions = trio.sessions_of("freshet").await;
+    let built = "SELECT bool_or(index_name = 'by_whole' AND state = 'ready') AND bool_and(state <> 'building') FROM freshet_indexes";
+    wait_for("the indexes", async || (sql(&sessions.replica, built).await == ["t"]).then_some(())).await;
+    for key in ["x::text = '0.142857142857143'", "label(x) = '0.142857142857143'", "listed(x) = '0.142857142857143;'"] {
+        sessions.assert_same(&format!("SELECT id FROM spots WHERE {key}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_parameter_may_be_declared_as_one_of_the_sources_own_types() {
+    let trio =
+        Trio::start("CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE days (id int PRIMARY KEY, mood mood)").await;
+    trio.assert_returns("days").await;
+    let oid = trio.run("SELECT 'mood'::regtype::oid").await[0].parse().unwrap();
+    let mood = Type::new("mood".into(), oid, Kind::Simple, "public".into());
+    let replica = trio.replica.connect().await;
+    let prepared = replica.prepare_typed("SELECT id FROM days WHERE mood = $1", &[mood]).await;
+    let shows = Shows::Saying("a parameter of the type with OID");
+    expect_failure("parameter-of-the-sources-own-type-is-refused", shows, async { drop(prepared.unwrap()) }).await;
 }

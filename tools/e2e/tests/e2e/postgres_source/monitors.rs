@@ -5,7 +5,7 @@ use std::process::Stdio;
 use super::locales::answer;
 use super::{ORDERS, Trio, many_orders};
 use crate::harness::needs::tool;
-use crate::harness::{Node, assert_mentions, sql, wait_for};
+use crate::harness::{Node, Shows, assert_mentions, expect_failure, sql, wait_for};
 
 const ROLES: &str = "CREATE ROLE watcher LOGIN IN ROLE pg_monitor; CREATE ROLE ann LOGIN;";
 
@@ -115,4 +115,21 @@ async fn postgres_exporter_scrapes_a_replica_without_an_error() {
     let families =
         ["pg_stat_database_xact_commit{", "pg_stat_activity_count{", "pg_locks_count{", "pg_settings_max_connections{"];
     assert_mentions(&page, &[&["\npg_up 1", "pg_exporter_last_scrape_error 0"], &families[..]].concat());
+}
+
+#[tokio::test]
+async fn what_a_replica_does_not_know_is_not_made_up() {
+    let trio = Trio::start(ROLES).await;
+    trio.catch_up(&trio.replica).await;
+    let sessions = trio.sessions_of("ann").await;
+    for query in [
+        "SELECT count(*) FROM pg_ls_waldir()",
+        "SELECT short_desc FROM pg_settings WHERE name = 'work_mem'",
+        "SELECT pg_database_size('template1') > 0",
+    ] {
+        let (wanted, given) = (answer(&sessions.source, query).await.ok(), answer(&sessions.replica, query).await.ok());
+        let right_or_refused = async { assert!(given.is_none() || given == wanted, "{query} makes up {given:?}") };
+        expect_failure("three-answers-for-monitors-are-placeholders", Shows::Saying("makes up"), right_or_refused)
+            .await;
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::Trio;
 use super::locales::answer;
-use crate::harness::{assert_mentions, freshet, output_of, sql, wait_for};
+use crate::harness::{Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for};
 use crate::monitoring::page_in_browser;
 
 const SHOP: &str = "
@@ -67,6 +67,56 @@ async fn nobody_is_shown_anothers_text_or_a_value_that_an_error_quotes() {
         let page = trio.replica.get(page).await.unwrap().1;
         assert!(["marked", "hush", "\"ann\""].iter().all(|word| !page.contains(word)), "{page}");
     }
+}
+
+/// Bob sees one row of each. They differ only in the rows that he may not see.
+async fn hidden_rows() -> Trio {
+    let mut schema = "CREATE ROLE bob LOGIN;".to_owned();
+    for (name, rows) in [("few", 2), ("many", 9000)] {
+        schema += &format!(
+            "CREATE TABLE {name} (id int PRIMARY KEY, note text); INSERT INTO {name} SELECT g, g FROM generate_series(1, {rows}) g;
+             CREATE VIEW first_of_{name} WITH (security_barrier) AS SELECT * FROM {name} WHERE note = '1';
+             CREATE FUNCTION firsts_of_{name}() RETURNS int8 STABLE SECURITY DEFINER
+                 RETURN (SELECT count(DISTINCT id) FROM {name} WHERE id BETWEEN 1 AND 9000 AND note = '1');
+             GRANT SELECT ON first_of_{name} TO bob;"
+        );
+    }
+    let trio = Trio::start(&schema).await;
+    for name in ["few", "many"] {
+        trio.assert_returns(name).await;
+        // A query that comes before these definitions waits for them, and is then a report for that reason.
+        sql(&trio.replica.connect().await, &format!("SELECT firsts_of_{name}() FROM first_of_{name}")).await;
+    }
+    trio
+}
+
+#[tokio::test]
+async fn the_count_of_reports_does_not_tell_of_rows_that_a_view_or_a_function_hides() {
+    let trio = hidden_rows().await;
+    let bob = trio.replica_as("bob").await;
+    for name in ["few", "many"] {
+        let by_view = format!("SELECT count(DISTINCT id) FROM first_of_{name} WHERE id BETWEEN 1 AND 9000");
+        let by_function = format!("SELECT firsts_of_{name}() FROM first_of_few WHERE id = 1");
+        for query in [by_view, by_function] {
+            assert_eq!(sql(&bob, &query).await, ["1"]);
+        }
+    }
+    let counts = "SELECT calls, reports, report_reason FROM pg_stat_statements WHERE user_name = 'bob' AND query LIKE '%first_of%'";
+    assert_eq!(sql(&bob, counts).await, ["1|0|"; 4]);
+}
+
+#[tokio::test]
+async fn explain_analyze_does_not_tell_of_rows_that_a_view_hides() {
+    let trio = hidden_rows().await;
+    let bob = trio.replica_as("bob").await;
+    let is_answered = async |name: &str| {
+        let query = format!("SELECT count(DISTINCT id) FROM first_of_{name} WHERE id BETWEEN 1 AND 9000");
+        assert_eq!(sql(&bob, &query).await, ["1"]);
+        answer(&bob, &format!("EXPLAIN ANALYZE {query}")).await.is_ok()
+    };
+    let (few, many) = (is_answered("few").await, is_answered("many").await);
+    let alike = async { assert_eq!(few, many, "only one is refused") };
+    expect_failure("explain-analyze-tells-of-a-views-hidden-rows", Shows::Saying("only one is refused"), alike).await;
 }
 
 #[tokio::test]
