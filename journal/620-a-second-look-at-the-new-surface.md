@@ -2,19 +2,19 @@
 
 - **Topic:** Operation
 
-Eight changes were tried on real processes, beside PostgreSQL 15 and 18, by somebody who had not written them. Each trial was aimed by their code.
+Eight changes were tried on real processes, beside PostgreSQL 15 and 18, in an independent model-run test. Each trial was aimed by their code.
 
 | Tried | Found |
 |---|---|
-| 28 failing statements with marked constants, read as five kinds of login, over HTTP and in the log | No text or value reached another role or HTTP. The log has the values that an error's message quotes, as the manual says. [The count of reports told of hidden rows](bugs/count-of-reports-tells-of-hidden-rows.md), and [`EXPLAIN ANALYZE` still does](bugs/explain-analyze-tells-of-a-views-hidden-rows.md) |
+| 28 statements with marked constants, read as five kinds of login, over HTTP and in the log | No text or value reached another role or HTTP. The log has the values that an error's message quotes, as the manual says. [The count of reports told of hidden rows](bugs/count-of-reports-tells-of-hidden-rows.md), and [`EXPLAIN ANALYZE` still does](bugs/explain-analyze-tells-of-a-views-hidden-rows.md) |
 | 13 queries of monitors, as two roles | [Three placeholders](bugs/three-answers-for-monitors-are-placeholders.md) |
 | 1,018 comparisons of forms, and of floats under four values of `extra_float_digits` | [An index missed rows](bugs/index-of-a-floats-text-misses-rows.md). See also below |
 | 14 reads of an imported snapshot, after grants, policies and a view had changed | Each went by the present rights |
 | An upgrade from `794afb5a` with 15 logins | Only the two whose `VALID UNTIL` had passed were locked out, as the changelog says |
-| Certificates with RSA, P-256 and Ed25519 keys under a P-384 authority, with channel binding | All served |
+| A certificate under a P-384 authority, two replacements and a broken key, with channel binding | Each login verified. Which certificate it was shown was not checked |
 | 10 login triggers, and a rename of one that denies | No login passed that the source denied |
 | 1,213 waits beside DDL, asynchronous commits and a killed decoder, and then a restore amid waits | None passed early |
-| 58 rounds of random migrations on 150 and 300 tables, 19 with a killed decoder, each followed by 17 catalog queries | No difference. With 300 tables, up to 2,295 objects were patched |
+| 58 rounds of random migrations on 150 and 300 tables, 19 with a killed decoder, each followed by 17 catalog queries under an empty `search_path` | No difference. With 300 tables, up to 2,295 objects were patched |
 
 ## Smaller differences, which are left
 
