@@ -297,6 +297,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [561](561-workers-on-slices.md) Workers on slices of the WAL
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 - [610](610-two-tests-that-raced-with-the-decoder.md) Two tests that raced with the decoder
+- [616](616-a-second-look-at-the-new-row-path.md) A second look at workers, open writers, the outrun slot and counts
 
 ## Security
 
