@@ -46,6 +46,7 @@ impl Story {
         };
         let (columns, file) = (vec![column(1, "id", 23), column(2, "note", 25)].into(), Some(1));
         let schema = TableSchema { oid: TABLE, file, columns, columns_numbered: 2, key: vec![1], ..Default::default() };
+        let schema = TableSchema { memberships: vec!["listed".into()], ..schema };
         let tables = [(TABLE, Replicated::new(TableId(9), schema, Rows::Current))].into();
         let catalog = Catalog { tables, ..Catalog::default() };
         let mut translator =
