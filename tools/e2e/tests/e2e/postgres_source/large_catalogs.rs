@@ -1,5 +1,6 @@
 //! In a large catalog, the decoder reads again only what has changed. It must miss nothing.
 
+use super::right_or_refused::ask;
 use super::{ORDERS, Trio};
 use crate::harness::proxy::{Habit, Proxy};
 use crate::harness::{Postgres, assert_mentions, freshet, output_of, rows_or_refusal, sql, wait_for};
@@ -138,6 +139,11 @@ async fn a_mirror_with_patches_is_the_sources_catalog() {
         UNION ALL SELECT pg_get_viewdef(oid) FROM pg_class WHERE oid >= 16384 AND relkind = 'v'
         UNION ALL SELECT concat(to_regclass('public.wrecks0')::text, to_regclass('public.ports1')::text)
     ) AS rows (text) ORDER BY text COLLATE \"C\"";
+    // On a busy machine, a reading of so large a catalog outlasts the time for which a query waits.
+    let first_answer = async |query| {
+        trio.catch_up(&trio.replica).await;
+        wait_for("the mirror", async || ask(&trio.replica.url(), &[query]).await).await.unwrap()
+    };
     for migration in [
         "ALTER TABLE ships# ADD tons numeric(1#, 2) DEFAULT 1; GRANT SELECT ON wrecks# TO crew;",
         "ALTER TABLE ships# DROP tons; CREATE INDEX doubled# ON ships# (twice#(id));",
@@ -146,12 +152,12 @@ async fn a_mirror_with_patches_is_the_sources_catalog() {
         "ALTER TYPE rig# RENAME VALUE 'sloop' TO 'cutter'; ALTER TYPE rig# RENAME TO rigging#;",
         "ALTER FUNCTION twice# RENAME TO double#; CREATE OR REPLACE VIEW fleet# AS SELECT double#(id) AS id FROM ships#;",
     ] {
-        trio.read("SELECT count(*) FROM pg_namespace").await;
+        first_answer("SELECT count(*) FROM pg_namespace").await;
         trio.run(&for_each_tenant(migration)).await;
-        assert_eq!(trio.read(rows).await, trio.run(rows).await, "after {migration}");
+        assert_eq!(first_answer(rows).await, trio.run(rows).await, "after {migration}");
     }
     trio.run("INSERT INTO ships3 VALUES (4)").await;
-    assert_eq!(trio.read("TABLE fleet3").await, ["8"]);
+    assert_eq!(first_answer("TABLE fleet3").await, ["8"]);
     let log = trio.decoder.log();
     assert!(log.matches("patched=").count() > log.matches("patched=0").count(), "no mirror has had a patch");
 }

@@ -302,7 +302,8 @@ impl<'a> Session<'a> {
         let mut backlog_steps = if is_joining || live.is_none() { usize::MAX } else { 3 };
         loop {
             let need = self.reader.read(&mut self.translator);
-            if matches!(&need, Err(Interruption::Recopy(why)) if why.contains("whose bookmark is lost")) {
+            let is_capped = self.manner.cap_bytes < u64::MAX;
+            if is_capped && matches!(&need, Err(Interruption::Recopy(why)) if why.contains("whose bookmark is lost")) {
                 (self.outcome.needs_fresh_copy, self.outcome.is_done) = (true, true);
                 return;
             }
