@@ -376,6 +376,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [505](505-failures-by-chance.md) Why tests failed by chance
 - [506](506-changed-tests-reviewed.md) The tests that changed since `794afb5a`, reviewed
 - [510](510-lists-that-write-themselves.md) Lists that write themselves, and a README that leads with a gain
+- [613](613-changed-tests-reviewed-again.md) The tests, promises and formats that changed since `6b3d3177`, reviewed
 
 ## Accounts
 
