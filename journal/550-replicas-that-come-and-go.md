@@ -29,11 +29,11 @@ that brushes its reserve.
 |---|---|
 | Drop the chunks of a spool that have been staged | Frees a third at most. The store cannot then recover from its own stream, nor feed another |
 | Have the source copied afresh | Replicas with equal disks fill together, and the copy needs as much room again |
-| **Give up the store, and take another replica's if that fits** | Chosen. The donor has been through the commit, and has dropped the old rows |
+| Give up the store, and take another replica's if that fits | Built (`d497a77b`, `7416f4a2`), and taken out. The replica answers nothing during the backup, and the guarantees say that reads go on |
 
 The first version took a store from a donor that lagged, and had yet to come to the job. It filled again, in 7 of 10 crowded runs.
 A donor must now have reached a position that the source gave after the disk had filled.
 
 The request is a kind of its own. Ordinary ones from several full replicas would have added up to ten seconds of asking in vain, and so to a fresh copy.
 
-**Left.** A lone replica, or a whole fleet of equal disks, still waits for room. It then says so in `/health`.
+**Left.** A full replica still waits for room, and says so in `/health`. A way out must keep the old store answering.

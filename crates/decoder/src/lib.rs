@@ -166,7 +166,7 @@ impl Service for Node {
                 lanes::send_progress_reports(&stream, link, || stream.progress_report()).await
             }
             Request::BaseBackup => {
-                base_backup::relay(env, self.voters.best_informed()?, stream()?.database(), request, link).await
+                base_backup::relay(env, self.voters.best_informed()?, stream()?.database(), link).await
             }
             Request::Position { tip, hops, reach } => {
                 let mut position = self.ask_position(stream()?.database(), tip, hops).await?;

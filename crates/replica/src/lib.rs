@@ -25,7 +25,6 @@ mod narrow_store;
 mod narrowed_copies;
 mod node;
 pub mod offline;
-mod outgrown;
 mod passing;
 mod peers;
 mod readiness;

@@ -50,8 +50,6 @@ pub(crate) struct Node {
     pub outdated: Mutex<Option<Tip>>,
     /// The disk has just been full, or has been since the store last answered or was found outdated.
     pub has_met_full_disk: AtomicBool,
-    /// The store is to [make way](crate::outgrown) for a base backup, before that arrives.
-    pub is_store_outgrown: AtomicBool,
     /// [`Parts::last_reads`] has grown.
     pub has_last_read: Notify,
     pub table_finder: TableFinder,
@@ -171,7 +169,6 @@ impl Node {
             options,
             database: Mutex::default(),
             has_met_full_disk: AtomicBool::new(false),
-            is_store_outgrown: AtomicBool::new(false),
             has_last_read: Notify::new(),
             table_finder: TableFinder::default(),
             source_history: SourceHistory::default(),

@@ -41,7 +41,7 @@ impl Service for Node {
         match request {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream, holdings, tip, link).await,
-            Request::BaseBackup | Request::DonatedBaseBackup => {
+            Request::BaseBackup => {
                 self.await_own_base_backup(link).await?;
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
                 if let Some(timeline) = self.timeline() {

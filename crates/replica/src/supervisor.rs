@@ -7,7 +7,6 @@
 //! | the link broke during a base backup, or that is damaged | the base backup |
 //! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
 //! | the disk is full | nothing: the stream is opened again, as after a crash, and waits for room or for an abort |
-//! | it stays full, and [a smaller store](crate::outgrown) is offered | the stream, and the store at once |
 //! | no upstream goes back far enough | the stream; and the store, but only once a newer one is whole beside it; it [goes on answering](stopgap) |
 //! | the store is damaged, contradicts itself, or holds what a decoder of PostgreSQL has taken back | everything |
 //! | the primary is on another history | nothing: the replica stops answering, and waits for a person |
@@ -66,7 +65,6 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
         let reason = match ended {
             Broken::Local(fault) if fault.is_full_disk() => {
                 node.trouble.report_full_disk(&fault);
-                node.is_store_outgrown.store(false, Relaxed);
                 node.has_met_full_disk.store(true, Relaxed);
                 if node.parts.read().outdated_view.is_some() {
                     node.parts.write().end_stopgap();
@@ -85,11 +83,6 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
                     store.flush().or_else(Fault::unless_full_disk)?;
                     node.has_met_full_disk.store(false, Relaxed);
                     store.retire();
-                }
-                if node.is_store_outgrown.swap(false, Relaxed) {
-                    node.parts.write().end_stopgap();
-                    node.has_met_full_disk.store(true, Relaxed);
-                    node.directory.disown()?;
                 }
                 format!("taking a new base backup, because {why}")
             }
@@ -156,8 +149,7 @@ async fn keep_last_copy(node: &Arc<Node>, ended: &Broken) -> Result<(), Fault> {
     if matches!(ended, Broken::Local(Fault::Diverged(_))) {
         node.raise_doubt();
     }
-    // An outgrown store has no room for those, and its donor has them.
-    if !node.parts.read().is_ready && !node.is_store_outgrown.load(Relaxed) {
+    if !node.parts.read().is_ready {
         tokio::select! {
             biased;
             applied = offline::apply_own_stream(node, &store) => match applied {

@@ -68,14 +68,8 @@ pub async fn send_empty(applied: Lsn, history: History, link: &mut Link) -> Resu
 }
 
 /// Passes on the base backup of a node that has a store.
-pub async fn relay(
-    env: &Env,
-    source: &str,
-    database: DatabaseId,
-    request: Request,
-    link: &mut Link,
-) -> Result<(), Broken> {
-    let (mut from, _) = dial(env, source, Some(database), request).await?;
+pub async fn relay(env: &Env, source: &str, database: DatabaseId, link: &mut Link) -> Result<(), Broken> {
+    let (mut from, _) = dial(env, source, Some(database), Request::BaseBackup).await?;
     let mut left = None;
     while left != Some(0) {
         let message = from.receiver.receive(2 * STALE_AFTER).await?;

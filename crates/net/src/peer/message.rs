@@ -65,8 +65,6 @@ pub enum Request {
         tables: Vec<TableId>,
         hops: u8,
     },
-    /// As [`Request::BaseBackup`], but only a replica's store will do, and the source is never copied for it.
-    DonatedBaseBackup,
 }
 
 impl Request {

@@ -61,8 +61,8 @@ impl Service for Node {
         let followed = self.followed.lock().clone();
         match request {
             Request::Partner(request) => self.answer_partner(request, link).await,
-            Request::BaseBackup | Request::DonatedBaseBackup if let Some(active) = &followed => {
-                base_backup::relay(&self.shell.env, active, stream()?.database(), request, link).await
+            Request::BaseBackup if let Some(active) = &followed => {
+                base_backup::relay(&self.shell.env, active, stream()?.database(), link).await
             }
             Request::Position { tip, hops, reach } if let Some(active) = &followed => {
                 let (database, relay) = (stream()?.database(), WhileBehind::Relay(&mut link.sender));
@@ -85,10 +85,6 @@ impl Service for Node {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
-            Request::DonatedBaseBackup => match self.relay_base_backup(&stream()?, link).await? {
-                true => Ok(()),
-                false => Err(Broken::Peer("no replica can give one".into())),
-            },
             Request::Position { reach: Reach::History, .. } => {
                 link.sender.send(&Message::Tip(self.confirm_history().await?)).await
             }
@@ -178,7 +174,7 @@ impl Node {
     async fn relay_base_backup(&self, stream: &Stream, link: &mut Link) -> Result<bool, Broken> {
         for donor in self.shell.followers.all() {
             link.sender.send(&Message::Timeline(self.timeline().unwrap_or_default())).await?;
-            if base_backup::relay(&self.shell.env, &donor, stream.database(), Request::BaseBackup, link).await.is_ok() {
+            if base_backup::relay(&self.shell.env, &donor, stream.database(), link).await.is_ok() {
                 return Ok(true);
             }
         }

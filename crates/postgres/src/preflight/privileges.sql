@@ -35,7 +35,7 @@ WITH called (signature) AS (
         'pg_rewrite', 'pg_roles', 'pg_settings', 'pg_stat_activity', 'pg_stat_replication', 'pg_statistic_ext',
         'pg_opclass', 'pg_partitioned_table', 'pg_policy', 'pg_trigger', 'pg_ts_config', 'pg_aggregate', 'pg_sequence',
         'pg_timezone_names', 'pg_ts_config_map', 'pg_ts_dict', 'pg_ts_parser', 'pg_type', 'pg_stat_progress_cluster',
-        'pg_stat_progress_create_index', 'pg_init_privs', 'pg_shdepend',
+        'pg_stat_progress_create_index', 'pg_init_privs', 'pg_shdepend', 'pg_ts_template',
         CASE WHEN NOT $READS_WAL THEN 'pg_stat_replication_slots' END,
         CASE WHEN pg_is_in_recovery() THEN 'pg_stat_wal_receiver' END
     ])

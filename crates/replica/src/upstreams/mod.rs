@@ -29,7 +29,6 @@ use tracing::info;
 
 use self::choice::{Choice, TICK};
 use crate::node::Node;
-use crate::outgrown;
 
 /// The longest chain of nodes from a replica to the primary.
 pub(crate) const HOPS_MAX: u8 = 16;
@@ -41,7 +40,7 @@ const UNFIT_PAUSE: Duration = Duration::from_secs(2);
 /// Follows for ever, unless the replica needs a new base backup: that is reported as [`Fault::TooFarBehind`].
 /// `donor` is the upstream that has just given one.
 pub(crate) async fn follow(node: Arc<Node>, stream: Stream, donor: Option<usize>) -> Result<(), Fault> {
-    wait_for_room(&node, &stream).await?;
+    wait_for_room(&node, &stream).await;
     let upstreams = 0..node.options.upstreams.len();
     let choice = Mutex::new(Choice::new(node.route_id, upstreams.len(), donor));
     let follower = Arc::new(Follower::new(&stream, node.clone()));
@@ -55,7 +54,7 @@ pub(crate) async fn follow(node: Arc<Node>, stream: Stream, donor: Option<usize>
 
 /// Any upstream may be the one that knows of an abort, so all are asked. If those that answer no longer go back far
 /// enough, the stream is at its end, and no open transaction will be finished from it.
-async fn wait_for_room(node: &Node, stream: &Stream) -> Result<(), Fault> {
+async fn wait_for_room(node: &Node, stream: &Stream) {
     let request = |after, tip| Request::Commits { after, tip, follower: node.address() };
     let (addresses, may_serve) = (&node.options.upstreams, &Mutex::new(vec![true; node.options.upstreams.len()]));
     let look = async |index: usize| {
@@ -72,15 +71,13 @@ async fn wait_for_room(node: &Node, stream: &Stream) -> Result<(), Fault> {
         let _ = look_for_cuts(stream, address).await;
         sleep(node.env.jittered(FULL_DISK_PAUSE)).await;
     };
-    let ask_end = || ask_position(node, stream.database(), stream.tip(), HOPS_MAX, Reach::Source, WhileBehind::GiveUp);
     tokio::select! {
         biased;
-        () = node.env.room.wait() => Ok(()),
-        Err(outgrown) = outgrown::seek_smaller_store(node, stream, ask_end) => Err(outgrown),
+        () = node.env.room.wait() => {}
         never = heed_doubts(node) => match never {},
         _ = join_all(addresses.iter().map(look_in_spools)) => unreachable!("there is an upstream"),
         // These end once no transaction is open, and the other branches must go on.
-        () = join_all((0..addresses.len()).map(look)).then(|_| std::future::pending()) => Ok(()),
+        () = join_all((0..addresses.len()).map(look)).then(|_| std::future::pending()) => {}
     }
 }
 

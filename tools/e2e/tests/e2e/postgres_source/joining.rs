@@ -45,24 +45,16 @@ async fn replicas_that_start_during_the_first_copy_take_it_from_the_stream() {
 }
 
 #[tokio::test]
-async fn a_replica_that_a_job_has_filled_fails_its_health_check_and_takes_a_store_that_fits() {
+async fn a_replica_that_a_job_has_filled_fails_its_health_check_and_goes_on_answering() {
     let trio = Trio::start(&format!("{ORDERS} CREATE TABLE passing (id int PRIMARY KEY, note text)")).await;
     let mut small = Node::new(Role::Replica, &["--upstream", &trio.decoder.peer_address, "--reserve", "2MB"]);
     let _machine = Machine::under(&mut small, &[(Setting::DiskBytes, 20_000_000)]);
     small.restart().await;
     trio.catch_up(&small).await;
-    // Until it is back, no store is on offer.
-    trio.replica.pause();
 
     let noise = ["md5(random()::text)"; 32].join(" || ");
     trio.run(&format!("INSERT INTO passing SELECT g, {noise} FROM generate_series(1, 40000) g")).await;
     let failure = wait_for("the health check to fail", async || small.get("/health").await.filter(|it| it.0 == 503));
     assert_mentions(&failure.await.1, &["is full"]);
     assert_eq!(sql(&small.connect().await, "SELECT count(*) FROM orders").await, ["0"]);
-
-    trio.run("DROP TABLE passing; INSERT INTO orders VALUES (1)").await;
-    trio.replica.resume();
-    small.wait_until("has another store", |status| status.totals.base_backups > 1 && status.ready).await;
-    trio.assert_same_on(&small, "orders").await;
-    assert_eq!((trio.copies().await, small.status().await.kept_copies), (1, Vec::new()));
 }
