@@ -22,7 +22,7 @@ panicked when 36 types were each followed by 25,000 damaged values of their own 
 
 - [A table with no key kept a row that `CLUSTER` had lost](bugs/rows-that-cluster-loses-stay-if-its-index-is-dropped.md).
 - [A cursor no longer waited for a partition](bugs/cursor-does-not-wait-for-a-partition.md).
-- Under a cap of 24 MB the slot was still lost, twice with one seed. `source recopy` had named tables that open jobs had written. By reading, such a job gets no bookmark until
+- Under a cap of 24 MB replicas stalled in both runs of one seed, and the one log that was kept shows the slot lost. `source recopy` had named tables that open jobs had written. By reading, such a job gets no bookmark until
   the copy ends, and the copy waits for the job. No commit then showed, as in 551 before its change. That is left.
 
 No load had a standby as its source, a second decoder, or a crash of the source.
