@@ -1,11 +1,11 @@
 # Status
 
 `abb8536d` has passed a whole run: 3,471 tests and the lints. [523](523-after-the-fourth-fixes.md) has the fixes between `794afb5a` and the speed work, with what they left and cost.
-**Of the third target, no line is met in full.**
+**Of the third target, no line is shown in full.**
 
 | Goal | Target | `794afb5a` | Now | Entry |
 |---|--:|--:|--:|---|
-| Fresh after a fault, s | 2.5 | 3 to 8, then refusals | STORM | [623](623-faults-at-peak.md) |
+| Fresh after a fault, s | 2.5 | 3 to 8, then refusals | 1.9 at worst in six faults; 13 to 15 with three runs on one disk | [623](623-faults-at-peak.md) |
 | Draining, times a standby | 5, and 3 on each | 0.94 to 1.06 | 2.2 to 2.3; `jsonb` 0.9 | [622](622-the-first-speed-work-measured.md) |
 | Your own write, ms | 3 | 103 | 4.8 to 6.3 | 622 |
 | Steady awkward reads, times a standby's time | 1.3 | 7.1 to 8.9 | 3.4 | 622 |
@@ -22,7 +22,7 @@
 |---|---|---|
 | Bugs (530) | Both bugs of `CLUSTER`, the eight that our fixes caused, `verify` through the planner, the false warning of lost commits | A repeated key is only bounded. `lapses.rs` stays. Most harm to the source. The three other bugs that 523 names |
 | Tests and layout | One queue; `sql` as four crates, with a largest cycle of 13 | Twelve minutes, three clean runs in a row, pause points, the time from an edit to a result |
-| Faults (520, 540, 541, 551, 552) | A checkpoint of the catalog, a mirror that resumes, copies beside open writers, a slot that outruns a transaction | The hot standby, deleting the fallback to polling, the catalog within the budgets, `REPACK`, the hour-long runs |
+| Faults (520, 540, 541, 551, 552) | A checkpoint of the catalog, a mirror that resumes, copies beside open writers, a slot that outruns a transaction | Queries of the catalog within 1 s, and none refused in an outage. The hot standby, deleting the fallback to polling, the catalog within the budgets, `REPACK`, the hour-long runs |
 | Throughput (560, 561, 570) | Workers on slices of the WAL, packers, scalars with no `Value`, waits by an immediate probe | `jsonb` and arrays, stagers by cores, long values, the bound on rows in RocksDB. The changed parsers were not fuzzed |
 | Reads (571, 580, 581, 590 to 592) | Long reads give way, plans outlast DDL, indexes of text, trigrams, ranges and BRIN, intersections, `INCLUDE` | Wide rows, a swapped table, busy sequences, loops by index in reports, sorted fetches. Background work does not give way to the applier |
 | Statements (600 to 602) | Their record, `source check --queries`, the whole text parser, monitors, an operator's certificate, `pg_dump -j` | Forwarding is a design. No unseen application was tried. The record's cost is not isolated |
