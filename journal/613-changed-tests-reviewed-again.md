@@ -10,7 +10,7 @@ It is by reading, except where it says what was run. Those runs used quick build
 | Change | Verdict |
 |---|---|
 | With `--max-source-silence 0`, a replica started while the source was away | It broke promise 6, and [is taken back](553-pgoutput-tables-that-come-late.md#a-start-while-the-source-is-away) |
-| A replica whose disk stays full [gives up its store](550-replicas-that-come-and-go.md#a-full-disk) | **It narrows "Reads go on" of a full disk,** for the time of one base backup. It stays: the stale answers that it ends had no other end but an operator, and a replica that falls beyond `--retain` with no room already stopped answering |
+| A replica whose disk stays full [gives up its store](550-replicas-that-come-and-go.md#a-full-disk) | **It narrows "Reads go on" of a full disk,** for the time of one base backup. The reviewer would have kept it. It was taken out afterwards, with the half of its test that is named below |
 | The slot moves past an open transaction at half its cap | No promise is touched. A transaction that loses its bookmark now costs a copy from half the cap on, where it took the whole |
 
 Five changes of documented behaviour had no step in the changelog, and now have one: the full disk, errors in the log, `pg_read_all_stats`, the count after `CLUSTER`, and `verify` beside an extension.

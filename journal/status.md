@@ -1,96 +1,76 @@
 # Status
 
-The work since `794afb5a` mends lost rows, wrong answers and leaks, and makes the tests quicker and steadier. No speed work has begun.
-[448](448-after-the-third-fixes.md) has the state before, and [440](440-the-fourth-stage.md) the measurements of speed.
+`abb8536d` has passed a whole run: 3,471 tests and the lints. [523](523-after-the-fourth-fixes.md) has the fixes between `794afb5a` and the speed work, with what they left and cost.
+**Of the third target, no line is met in full.**
 
-**None of it has passed a whole run, so none of it is released.** The last run failed `wal::spared_copies::a_copy_meets_a_new_label_before_the_stream_does`, which gave up
-waiting for the copy. It passed in the three runs before. The cause is not traced, and may be the product's.
+| Goal | Target | `794afb5a` | Now | Entry |
+|---|--:|--:|--:|---|
+| Fresh after a fault, s | 2.5 | 3 to 8, then refusals | STORM | [623](623-faults-at-peak.md) |
+| Draining, times a standby | 5, and 3 on each | 0.94 to 1.06 | 2.2 to 2.3; `jsonb` 0.9 | [622](622-the-first-speed-work-measured.md) |
+| Your own write, ms | 3 | 103 | 4.8 to 6.3 | 622 |
+| Steady awkward reads, times a standby's time | 1.3 | 7.1 to 8.9 | 3.4 | 622 |
+| Reads during events; the worst kind | 2; 10 | 7; 1,325 | 5.1; 661 | 622 |
+| Short queries, times a standby's rate | 1.5 | 1.31 to 1.46 | **1.25 to 1.33** | 622 |
+| The whole night's worst lag, s; one run, before the speed work | 1 | | 1.47; 0.32 on eleven of twelve | [525](525-where-the-time-goes.md) |
+| `make test` when warm, minutes | 12 | 35 | 13.5, and 3.5 to build what changed | |
 
-**A first attempt at all this was lost.** It never passed the tests, and `794afb5a` itself then failed three by chance. Everything here was written again.
+`docs/performance.md` does not have these figures yet. The night has not been run since the speed work, nor has the main job behind PostgreSQL, or `make demo`.
+
+## What is there, and what is left
+
+| Goal | There | Left |
+|---|---|---|
+| Bugs (530) | Both bugs of `CLUSTER`, the eight that our fixes caused, `verify` through the planner, the false warning of lost commits | A repeated key is only bounded. `lapses.rs` stays. Most harm to the source. The three other bugs that 523 names |
+| Tests and layout | One queue; `sql` as four crates, with a largest cycle of 13 | Twelve minutes, three clean runs in a row, pause points, the time from an edit to a result |
+| Faults (520, 540, 541, 551, 552) | A checkpoint of the catalog, a mirror that resumes, copies beside open writers, a slot that outruns a transaction | The hot standby, deleting the fallback to polling, the catalog within the budgets, `REPACK`, the hour-long runs |
+| Throughput (560, 561, 570) | Workers on slices of the WAL, packers, scalars with no `Value`, waits by an immediate probe | `jsonb` and arrays, stagers by cores, long values, the bound on rows in RocksDB. The changed parsers were not fuzzed |
+| Reads (571, 580, 581, 590 to 592) | Long reads give way, plans outlast DDL, indexes of text, trigrams, ranges and BRIN, intersections, `INCLUDE` | Wide rows, a swapped table, busy sequences, loops by index in reports, sorted fetches. Background work does not give way to the applier |
+| Statements (600 to 602) | Their record, `source check --queries`, the whole text parser, monitors, an operator's certificate, `pg_dump -j` | Forwarding is a design. No unseen application was tried. The record's cost is not isolated |
+| Managed services (553) | Fewer refusals with `pgoutput`; warnings of a cap | All else. A start while the source is away was built and taken back, since it broke promise 6 |
+| Scale (550) | Donors stay known, first replicas take the stream, a full disk fails `/health` | All else. A way out of a full disk was built and taken back, since reads stopped meanwhile |
+| A whole server | | Not begun |
+
+Two branches are unfinished. `pages` gives the row executor windows, variances, percentiles, grouping sets and set operations, and orders joins by their values. It passed about 380 end-to-end tests, and
+has had no unit tests, no tests of memory and none with `pgoutput`. `apply` [seals a backlog](572-a-backlog-is-sealed.md), which saves processor time and was slower by the clock.
 
 ## Bugs
 
-**88 are open with [an expected failure](bugs/README.md),** from 100. Of the 36 that lost data, answered wrongly or leaked, 21 are closed, two of them only in part.
-Eleven are stated limits. These four should have been mended, and are not:
+**82 are open with [an expected failure](bugs/README.md),** from 100 at `794afb5a`.
 
-- [`pg_surgery` with `pgoutput`](bugs/pgoutput-misses-changes-by-pg-surgery.md), and [a decoder that has lost every trace](bugs/decoder-that-loses-every-trace-forgets-its-exclusions.md), are only narrower.
-- [A stream of 0.1.0](bugs/upgraded-stream-spools-a-job-that-enables-row-security.md) and [the late catalog](bugs/comments-and-indexes-reach-the-catalog-late.md) are as they were.
+**The worst.** [A repeated key is folded until the next count](bugs/repeated-key-is-folded-until-the-next-count.md). These have no expected failure, which they should:
 
-| Family | Entry | Left |
-|---|---|---|
-| Failovers, restores and waits | 450, 451 | The outside cases ran once, not three times. The new tests were not seen to fail. Only five older tests have a silent death, and none a late standby. With one host, waits cost the source up to 50 logins a second |
-| Rows must add up | 460 | `lapses.rs` stays, with its three false alarms, since it prevents what a count only notices. Tables that format 9 copied are not counted. A busy table's copy holds one snapshot for a whole scan |
-| Extensions, exclusions, held copies | 470 to 472 | `verify` does not read through the planner. Unknown extensions have no net. `create_hypertable` fails on a published table |
-| Backups and dumps | 480 | A dump under another application name skips unlogged rows. Dumps without sequences, and the doubt after a restart, were not tried. The new tests of unlogged rows and core dumps were not run on the old code |
-| Login triggers, rights, names | 490 to 492 | Six of 446 invalid statements are answered. A calling function's handler misses errors of planning |
-| Harm to the source | | Not begun, but for the sender that crashed |
+- With `pgoutput`, a table with no key keeps rows that `CLUSTER` lost, if the same transaction drops that index (616).
+- At 50,000 tables the first copy did not end, in a quick build on a crowded machine. Two mitigations have no test (541).
+- A capped slot can still be lost, if `source recopy` names a table that an open job has written (616).
+- Text search does not notice edits of the source's stop words or accents. An aggregate within the `FILTER` of a window is answered, where PostgreSQL rejects it. 620 lists six small differences.
 
-**The worst open bugs.** Rows that `CLUSTER` drops on the source stay on replicas behind `pgoutput`, for good ([one](bugs/rows-that-cluster-loses-stay-on-replicas.md),
-[two](bugs/rows-that-cluster-drops-stay-on-replicas.md)). [A repeated key is folded until the next count](bugs/repeated-key-is-folded-until-the-next-count.md). `794afb5a` has all three.
-
-**The fixes caused twelve bugs that tests found.** Three are mended, among them `pg_restore` beside an exclusion. Nine are in the known issues; the worst is that
-[usual login triggers keep every role out](bugs/usual-login-triggers-keep-every-role-out.md). Three are delays. The last has a fix, whose effect is not measured:
-
-| Delay | Now | At `794afb5a` |
-|---|--:|--:|
-| Reads while a small table is counted after `REINDEX CONCURRENTLY` | 145 to 283 ms | 12 ms |
-| A restart of the source, with a collated key | 1.3 s | 0.3 s |
-| A wait that spans a reconnection | 1.2 s | 0.3 s |
-
-Also new, and with no test: `1x` fails behind PostgreSQL 14, `LOCK` is denied to a role that may only write, and a cast to an array of `cardinal_number` is refused.
-Older, and with no test: 1,200 stalled clients take a primary to 336 MB of 256.
+Those who wrote none of the work found six faults in it, which are mended: a wrong count by an index with `INCLUDE`, an index on a float's text that missed rows, a count in `pg_stat_statements` that told of hidden rows,
+a row that stayed after `CLUSTER`, cursors that did not wait for a partition, and a landmark that could come late. The last was found by reading, and no test forces it.
 
 ## Tests
 
-One queue runs all tests (500), `make one`, `make documents` and `make check` exist, and tree walks go through two adapters. The README has about 920 words.
+| Whole run | Machine | Minutes | Result |
+|---|---|--:|---|
+| `6b3d3177` | Beside builds | 19.5 | Passed |
+| `cc1c2f72` | Load 130 to 230 | 33 | Two tests failed: one by a race, and one that a change had outdated. Its second front end was ended by hand |
+| `54e2e7fa` | Load 120 to 140 | 23 | Ten runs failed, of three causes, none by chance: an outdated fixture, a stale index, a grant that `source check` did not ask for |
+| `abb8536d` | Idle | 17 | Passed |
 
-| Whole run | Machine | Build | Tests | Result |
-|---|---|--:|--:|---|
-| `85401dc6` | Load 100 to 160 | 12 min | 30 min | 1 of 3,187 failed, by a race in its set-up |
-| `9a8274d1` | Load 85 to 125 | 8 min | 19 min | 3 of 3,280 failed, each outdated by a fix |
-| `936ddb11` | Nothing else | 3.5 min | 14 min | 1 of 3,297 failed, by a race in its set-up |
-| `e9b31387` | Nothing else | 3 min | 15 min | 1 of 3,303 failed, untraced |
+Of the last eight whole runs, four had a failure by chance, so there are probably more such tests. Under a load of 200, `formats::upgrade::behind_pgoutput` and `a_node_with_a_foreign_certificate…` each failed once. Neither is traced.
 
-Not shown: 12 minutes warm and 20 cold, three clean runs, and a result within 60 s of an edit. No `Sometimes` marker has become a pause point, and there are five more.
+**Tests that were changed after they failed.** [613](613-changed-tests-reviewed-again.md) is an independent, model-run review of the older ones among them.
 
-**Tests that were changed after they failed.** [506](506-changed-tests-reviewed.md) is an independent, model-run review of those up to `9a8274d1`.
-
-- Limits now stretch with the machine's load, up to twice (505). The review found four tests in which a timer of the product's could then pass. Their fixed limits are back.
-- The random loads run no `CLUSTER` after a rollback to a savepoint. That narrows them around an open bug, which has a test of its own.
-- A test of takeovers holds its writers during a restart. That hides a false warning of lost commits, which has no test.
-- Two tests of restores no longer exercise what they did. Five tests of failovers have a silent death in the place of a crash.
-- Not reviewed: a test that counts a decoder's writes now waits until its log's spare segment is filled. Those 64 MB of zeros fell into its window in 1 of 64 runs, and in none of 200 since.
-  Nor these: a test behind a lone standby sets `max_source_silence = 0`, a test of dumps repeats `REINDEX`, a test of the source's log matches less of a query's text, and a new test of dumps expects other words.
+- As strict: the new label's test, whose race is now traced; the landmark's; the held probe; four that hold a copy by a lock; two with one more wait; the fixture of seven unit tests.
+- **Laxer:** `a_fresh_copy_that_ends_amid_migrations…` no longer shows freshness during endless DDL. `one_replica_may_skip…` no longer checks the reason. The replay's model bears a partial row until it shows. Those that 523 lists are as they were, but for `CLUSTER`.
+- New tests that their authors narrowed, and that nobody else has checked: the mirror's asks again after `55006`; that of probes no longer expects `pg_ls_waldir()` to be denied; those of text search,
+  inverted indexes, floats and login triggers leave out forms that replicas refuse; `kept_plans` opens a new session for each step; that of hidden counts waits for its view.
 
 ## Promises
 
-A model-run check that recorded clients found no promise broken on `9a8274d1`: ten runs, 113,850 commits and 207 faults, behind PostgreSQL 15 and 18 and the built-in primary.
-The runs were short, and behind PostgreSQL they judge about 26 of 129 promises. Three small fixes came later. One run of `794afb5a` is undecided: PostgreSQL stopped answering after a restart.
-An upgrade from `794afb5a` with a job open cost no copy, once behind each front end. `make upgrade` was not run, and format 10 has no samples.
+A model-run check recorded clients on `abb8536d`: eleven runs of five minutes, with 323,927 commits and 709 faults, behind PostgreSQL 15 and 18 and the built-in primary. It found no wrong answer, lost commit or panic.
+The runs judge about 37 of 129 promises, several in part.
 
-## What the fixes cost
+**Whether the source is harmed is undecided.** Four `CLUSTER`s or `VACUUM FULL`s failed there with "missing chunk", in 129,000 commits, which is the symptom of [an open bug](bugs/copy-can-fail-a-vacuum-full.md).
+With `794afb5a` none did in 102,000, under less load, and with no Freshet one in 82,000. One more flag was the judge's: PostgreSQL too shows a `GRANT` that is newer than the snapshot.
 
-`794afb5a` and `936ddb11` ran in turn, three times, on 32 idle cores behind PostgreSQL 18: 15,000 small transactions a second beside four jobs, with 2 million rows.
-Every answer was right, and `make demo` passes. **With the WAL the fixes may cost something,** which is not traced.
-
-| Each of three runs | `794afb5a` | `936ddb11` |
-|---|---|---|
-| Worst lag with the WAL, ms | 52, 59, 60 | 90, 45, 85 |
-| The source's p99 with the WAL, ms | 175, 26, 52 | 213, 181, 220 |
-| The jobs' rate with the WAL, thousand rows a second | 134, 142, 133 | 129, 134, 127 |
-| Worst lag with `pgoutput`, s | 6.1, 5.6, 5.0 | 5.5, 5.9, 6.0 |
-| A standby's worst lag, ms | 241, 183, 240 | 265, 196, 233 |
-| The source's p99 beside a standby, ms | 3,924, 521, 124 | 139, 38, 266 |
-
-Median lag is the same, at 5.5 ms. Three kinds of short query showed no clear change, in runs that were cut short.
-
-## Unfinished
-
-The branch `later` has both of these, merged with all the rest. Clippy passes on it, as do 357 runs of the tests of the WAL, recovery, exclusions, counts and takeovers.
-
-| Part | Has | Needs |
-|---|---|---|
-| Layout | `sql` as four crates, with a largest import cycle of 13 files in place of 75, and a test of cycles | A whole run, and the rate of short queries |
-| Catalog | A checkpoint of the catalog that survives restarts, takeovers and failovers. In one small, crowded run replicas were fresh in 0.4 s, and 2.9 s after a failover, with no copy | A whole run. Four mends by reading have no test. Polling is still the fallback. Its entry 520 lists the rest |
-
-Throughput, reads, statements, managed services, scale and whole servers are not begun.
+The five tests of `formats::upgrade` pass from `794afb5a`. `make upgrade` was not run from the two older releases, and format 10 has no samples.
