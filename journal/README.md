@@ -298,6 +298,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [570](570-a-wait-in-one-round-trip.md) A wait in one round trip
 - [610](610-two-tests-that-raced-with-the-decoder.md) Two tests that raced with the decoder
 - [616](616-a-second-look-at-the-new-row-path.md) A second look at workers, open writers, the outrun slot and counts
+- [623](623-faults-at-peak.md) Faults at peak, with the catalog's checkpoint
 
 ## Security
 
@@ -378,7 +379,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [505](505-failures-by-chance.md) Why tests failed by chance
 - [506](506-changed-tests-reviewed.md) The tests that changed since `794afb5a`, reviewed
 - [510](510-lists-that-write-themselves.md) Lists that write themselves, and a README that leads with a gain
+- [523](523-after-the-fourth-fixes.md) After the fourth fixes
 - [613](613-changed-tests-reviewed-again.md) The tests, promises and formats that changed since `6b3d3177`, reviewed
+- [622](622-the-first-speed-work-measured.md) The first speed work, measured
 
 ## Accounts
 
