@@ -1,10 +1,8 @@
-# Sealing a backlog of small commits
+# A backlog of small commits is sealed
 
 - **Topic:** The store
 
-**Built, and taken out again.** Commit `da3de046` has it. The store's model and the simulator passed with it. The end-to-end tests were not run, and one shape was slower by the clock.
-
-RocksDB's skip list is about two thirds of applying small commits. Its flushes and compactions, and the fold that the first reports then pay for, cost more again.
+RocksDB's skip list was about two thirds of applying small commits. Its flushes and compactions, and the fold that the first reports then paid for, cost more again.
 
 ## Options
 
@@ -12,7 +10,7 @@ RocksDB's skip list is about two thirds of applying small commits. Its flushes a
 |---|---|
 | Write only each row's last version in a batch | `freshet verify` takes snapshots at any commit, even within a batch. Not built |
 | Keep recent versions in their frames, under a hash by key, for all busy tables | It would replace every path of reading, and risk short reads at all times. Not built |
-| **Seal each table's share of a large batch, but only in a backlog** | Built |
+| **Seal each table's share of a large batch, but only in a backlog** | Chosen |
 
 A replica that keeps up writes as before, so its short reads do not change. One that is 4 MB behind takes up to a 32nd of its memory at a time, and its four
 workers each seal a share. If commits are over a second old when they arrive, the applier waits up to 250 ms for such a batch.

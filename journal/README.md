@@ -88,7 +88,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [325](325-disk-beside-a-standby.md) A replica's disk beside a standby's
 - [326](326-segments-for-counted-tables.md) Segments for tables with no key
 - [571](571-reads-among-a-jobs-segments.md) Reads among a job's segments
-- [572](572-a-backlog-is-sealed.md) Sealing a backlog of small commits
+- [572](572-a-backlog-is-sealed.md) A backlog of small commits is sealed
 
 ## Indexes
 

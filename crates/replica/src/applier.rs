@@ -5,6 +5,9 @@
 //! the stagers have staged its spool, compares the checksum with the primary's, and changes one
 //! entry in the transaction table. Each snapshot has the tables' [balances](freshet_types::balance) as of its commits.
 //!
+//! A backlog is written in far larger batches, which are [sealed](Store::apply_backlog) into segments. If it is the decoder
+//! that has the backlog, the applier lets such a batch gather.
+//!
 //! The exception is one table's [copy](freshet_types::copy), which no other table should wait for. If that is not yet
 //! staged, the applier goes on, and commits it after whichever frame finds it staged. But it waits for the ranges of a fresh
 //! copy of all tables: readers stand still during that anyway, and must not be switched to tables that lack rows.
@@ -15,6 +18,7 @@ use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_env::WorkerPool;
@@ -26,7 +30,7 @@ use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::showing::Showing;
 use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition, TableId, Term, Timestamp, Xid};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tracing::info;
 
 use crate::counting;
@@ -38,10 +42,18 @@ use crate::passing::Passing;
 use crate::source_history::has_source_rows;
 use crate::staging::Staging;
 
-/// During a backlog, the snapshot moves after about this many bytes of changes.
+/// During a backlog that is not sealed, the snapshot moves after about this many bytes of changes.
 const BATCH_BYTES: usize = 1 << 20;
 /// Less is not worth waking a worker for: a few hundred small transactions, and a millisecond or two of work.
 const SHARE_BYTES_MIN: u64 = 64 << 10;
+/// A batch is sealed if it has this part of a segment's bytes, and no worker gets less.
+const SEALED_SHARE: usize = 4;
+/// Commits that are this old when they come are of a backlog, and a short wait adds little to their lag.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+/// A batch of those gathers for at most this long, and only while they come this fast and with no longer gap.
+const GATHERING_MAX: Duration = Duration::from_millis(250);
+const GATHERED_BYTES_A_SECOND_MIN: f64 = 8e6;
+const GATHERING_GAP_MAX: Duration = Duration::from_millis(25);
 
 /// The store's balances must have been [loaded](freshet_store::Snapshot::load_balances) since any earlier applier.
 pub(crate) async fn apply(
@@ -71,6 +83,7 @@ pub(crate) async fn apply(
         pool,
         batch: vec![],
         bytes: 0,
+        gathering_since: None,
         heartbeat: None,
         source_commit: None,
     };
@@ -85,6 +98,11 @@ pub(crate) async fn apply(
                 applier.note_held_place(false)?;
             }
             Next::CaughtUp => {
+                if let Some(time) = applier.time_to_gather()
+                    && let Ok(Ok(())) = timeout(time, released.changed()).await
+                {
+                    continue;
+                }
                 applier.publish().await?;
                 applier.note_held_place(true)?;
                 released.changed().await.map_err(|_| Fault::Stopping)?;
@@ -122,6 +140,8 @@ struct Applier {
     /// The start of each record, and its changes.
     batch: Vec<(Lsn, Bytes)>,
     bytes: usize,
+    /// When the batch was first left to gather.
+    gathering_since: Option<Instant>,
     heartbeat: Option<Timestamp>,
     source_commit: Option<Timestamp>,
     deferred: Vec<DeferredCommit>,
@@ -198,11 +218,22 @@ impl Applier {
         self.commit_staged_copies()?;
         let read = |unapplied: u64| Some(unapplied.saturating_sub(frame.payload.len() as u64));
         let _ = self.node.unapplied_bytes.fetch_update(Relaxed, Relaxed, read);
-        if self.bytes >= BATCH_BYTES {
+        if self.bytes >= BATCH_BYTES.max(self.node.options.backlog_bytes() as usize) {
             self.publish().await?;
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// How long to wait for another frame, if the batch should grow before it is written.
+    fn time_to_gather(&mut self) -> Option<Duration> {
+        let age = Duration::from_micros(self.node.env.clock.now().0.saturating_sub(self.source_commit?.0));
+        if age < STALE_AFTER || self.bytes < SHARE_BYTES_MIN as usize || self.node.options.backlog_bytes() == 0 {
+            return None;
+        }
+        let earned = Duration::from_secs_f64(self.bytes as f64 / GATHERED_BYTES_A_SECOND_MIN).min(GATHERING_MAX);
+        let left = earned.checked_sub(self.gathering_since.get_or_insert_with(Instant::now).elapsed())?;
+        Some(left.min(GATHERING_GAP_MAX))
     }
 
     /// A large table of a hidden copy is counted here and now, so that readers can be switched to it.
@@ -320,18 +351,23 @@ impl Applier {
 
     /// Applying is a blind write, so a backlog can be divided anywhere, and its shares written in any order.
     async fn write_batch(&mut self) -> Result<(), Fault> {
+        let (options, store) = (&self.node.options, self.store.clone());
+        let (commits, bytes) = (take(&mut self.batch), take(&mut self.bytes));
+        let sealed_bytes_min = (options.batch_bytes() as usize).div_ceil(SEALED_SHARE);
+        let seals = options.backlog_bytes() > 0 && bytes >= sealed_bytes_min;
         // Only a simulation's budget is small enough to matter here.
-        let share_bytes_min = (self.node.options.memory_bytes / 2048).clamp(1, SHARE_BYTES_MIN) as usize;
-        let (commits, shares, store) =
-            (take(&mut self.batch), take(&mut self.bytes) / share_bytes_min, self.store.clone());
-        let share_min = commits.len().div_ceil(shares.max(1)).max(1);
-        self.pool.run_shared(commits, share_min, move |share| store.apply(share)).await
+        let share_bytes_min =
+            if seals { sealed_bytes_min } else { (options.memory_bytes / 2048).clamp(1, SHARE_BYTES_MIN) as usize };
+        let share_min = commits.len().div_ceil((bytes / share_bytes_min).max(1)).max(1);
+        let write = move |share: &[_]| if seals { store.apply_backlog(share) } else { store.apply(share) };
+        self.pool.run_shared(commits, share_min, write).await
     }
 
     async fn publish(&mut self) -> Result<(), Fault> {
         assert!(self.end >= self.store.applied(), "only the applier moves the snapshot");
         assert!(self.batch.last().is_none_or(|(start, _)| *start < self.end), "the snapshot ends after whole commits");
         let published = self.store.applied();
+        self.gathering_since = None;
         if self.end > published {
             self.batch.extend(self.store.balances().take_commits(self.end));
             if !self.batch.is_empty() {

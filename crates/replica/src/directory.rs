@@ -53,6 +53,8 @@ impl DataDirectory {
     pub fn new(env: &Env, options: &ReplicaOptions) -> DataDirectory {
         let segment_bytes = options.batch_bytes();
         let overhead_bytes = OVERHEAD_BYTES + (BATCHES_IN_MEMORY + 2 * options.copy_stagers()) * segment_bytes;
+        // A backlog is in memory as it came, and again while it is sorted and encoded.
+        let overhead_bytes = overhead_bytes + 2 * options.backlog_bytes();
         let memory_bytes = options.memory_bytes.saturating_sub(overhead_bytes).max(STORE_BYTES_MIN);
         DataDirectory {
             env: env.clone(),

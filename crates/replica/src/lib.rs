@@ -62,6 +62,9 @@ use crate::reads::Reads;
 
 /// A commit may have to wait while this much is sealed, which takes a tenth of a second or less.
 const SEAL_BYTES_MAX: u64 = 16 << 20;
+/// A backlog of small commits is sealed in batches of up to this size, by a replica that has this much memory.
+const BACKLOG_BYTES_MAX: u64 = 64 << 20;
+const BACKLOG_MEMORY_BYTES_MIN: u64 = 500_000_000;
 /// The default of [`ReplicaOptions::source_silence_max`], which outlasts an ordinary failover.
 pub const SOURCE_SILENCE_MAX: Duration = Duration::from_secs(5 * 60);
 
@@ -115,6 +118,15 @@ impl ReplicaOptions {
 
     fn batch_bytes(&self) -> u64 {
         self.seal_bytes.unwrap_or((self.memory_bytes / 32).min(SEAL_BYTES_MAX))
+    }
+
+    /// How much of a backlog of small commits is sealed at a time. Zero leaves it all to the engine.
+    fn backlog_bytes(&self) -> u64 {
+        match self.seal_bytes {
+            Some(bytes) => bytes,
+            None if self.memory_bytes < BACKLOG_MEMORY_BYTES_MIN => 0,
+            None => (self.memory_bytes / 32).min(BACKLOG_BYTES_MAX),
+        }
     }
 
     /// How many more stagers there are for tables' copies alone: one for each gibibyte of memory, up to six.

@@ -22,6 +22,7 @@ use crate::garbage::VersionsSeen;
 use crate::indexes::Indexes;
 use crate::layout::{self, Origin, Stored};
 use crate::metadata::{ENDED_BYTES_MAX, Metadata};
+use crate::seal::CommittedVersions;
 use crate::segments::{self, Layers, Manifest};
 use crate::shared::Shared;
 use crate::system::{self, DeferredCommit, Flushed, Key, Recovered};
@@ -168,6 +169,19 @@ impl Store {
     /// Writes small transactions, each given as its record's start and its changes. Those that are
     /// published already are skipped: writing one again could bring back a row deleted since.
     pub fn apply(&self, commits: &[(Lsn, Bytes)]) -> Result<(), Fault> {
+        self.write_commits(commits, None)
+    }
+
+    /// Does what [`Store::apply`] does, for a backlog. Each table that has much in it gets a segment.
+    pub fn apply_backlog(&self, commits: &[(Lsn, Bytes)]) -> Result<(), Fault> {
+        self.write_commits(commits, (self.0.shared.engine.manifest.segment_bytes > 0).then(CommittedVersions::default))
+    }
+
+    fn write_commits<'a>(
+        &'a self,
+        commits: &'a [(Lsn, Bytes)],
+        mut to_seal: Option<CommittedVersions<'a>>,
+    ) -> Result<(), Fault> {
         let shared = &self.0.shared;
         let pin = shared.visibility.readers.pin();
         let mut writer = VersionWriter::new(shared, commits.iter().map(|(_, changes)| changes.len()).sum());
@@ -190,9 +204,12 @@ impl Store {
                 }
                 stamper.stamp_key(change.table, change.key, at);
                 logger.log(position, at, &change);
-                writer.put(position, Origin::Committed(at), &change)?;
+                if !to_seal.as_mut().map_or(Ok(false), |it| it.take(shared, position, at, &change))? {
+                    writer.put(position, Origin::Committed(at), &change)?;
+                }
             }
         }
+        to_seal.map_or(Ok(()), |versions| versions.seal(shared, &mut writer))?;
         writer.finish()?;
         if markers.is_empty() { Ok(()) } else { shared.metadata_writer().note_markers(markers) }
     }

@@ -76,8 +76,12 @@ fn index_from_file(shared: &Shared, piece: &Piece, kept: &[Arc<KeptIndex>]) -> R
 
 /// Indexes a segment that has been written from `versions`, and is yet to be named. If that fails,
 /// the segment is indexed later, as a sealed one is.
-pub fn index_ahead(shared: &Shared, piece: &Piece, versions: &[Version]) {
-    let Some(kept) = shared.indexes.table(piece.table).map(|table| table.kept()) else { return };
+pub fn index_ahead(shared: &Shared, piece: &Piece, versions: &[Version], is_wanted: impl Fn(&KeptIndex) -> bool) {
+    let mut kept = shared.indexes.table(piece.table).map(|table| table.kept()).unwrap_or_default();
+    kept.retain(|kept| is_wanted(kept));
+    if kept.is_empty() {
+        return;
+    }
     let (list, mut inputs) = (list_of(&kept), Inputs::default());
     versions.iter().zip(0..).for_each(|(version, number)| inputs.push(&list, number, version.head.op, version.row));
     _ = shared.indexes.write_runs(piece, &kept, &inputs);

@@ -2,6 +2,7 @@
 //!
 //! A row that goes through the engine is inserted into a memtable, flushed, and compacted several times. So a large
 //! transaction's rows are instead [sealed](crate::Store::seal) into sorted files, the *segments*, and written once.
+//! So are those of a [backlog](crate::Store::apply_backlog) of small commits.
 //! Later the vacuum [folds](crate::vacuum) overlapping segments, and the engine's rows among them, into segments that
 //! do not overlap.
 //!

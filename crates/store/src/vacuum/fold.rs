@@ -310,7 +310,7 @@ impl Reading {
             if !rewrite.is_fold && rewrite.above.is_none() {
                 piece = shared.engine.manifest.list_if_deep(piece, &versions);
             }
-            index_ahead(shared, &piece, &versions);
+            index_ahead(shared, &piece, &versions, |_| true);
             self.written
                 .push(Piece { is_final: rewrite.is_fold && piece.summary().committed_by <= self.oldest, ..piece });
             self.output.truncate(0);

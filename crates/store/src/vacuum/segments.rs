@@ -11,7 +11,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshet_segments::Head;
+use freshet_segments::{Head, Summary};
 use freshet_types::{Fault, KeyRange, TableId, Xid};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
@@ -77,6 +77,7 @@ struct Tending<'a> {
 }
 
 /// A table's pieces. Those under `None` have committed by the horizon, and the others are under their transactions.
+/// A piece of small commits is left out until the horizon has passed it.
 type Groups = BTreeMap<Option<Xid>, Vec<Arc<Piece>>>;
 
 impl Tending<'_> {
@@ -88,7 +89,7 @@ impl Tending<'_> {
                 self.join_small(xid).await?;
             }
         }
-        let may_fold = !is_being_copied && self.trim().await?;
+        let may_fold = !is_being_copied && !self.has_piece_across_horizon()? && self.trim().await?;
         let ranges = if may_fold { self.access.with(|shared| self.ranges_to_fold(shared))? } else { Vec::new() };
         let has_ranges = !ranges.is_empty();
         self.rewrite_each(ranges, |rest| {
@@ -104,6 +105,15 @@ impl Tending<'_> {
         let with_cuts = self.access.with(|shared| Ok(shared.metadata_writer().settled_with_cuts(self.bounds)))?;
         self.finalize(&with_cuts).await?;
         Ok(has_ranges)
+    }
+
+    /// After a crash, small commits may be applied again in other batches. A segment from before may
+    /// then hold versions on both sides of the horizon, and a fold must see all that lie behind it.
+    fn has_piece_across_horizon(&self) -> Result<bool, Fault> {
+        let horizon = self.bounds.horizon;
+        let is_across = |it: &Summary| *it.positions.start() < horizon && horizon < it.committed_by;
+        self.access
+            .with(|shared| Ok(shared.engine.manifest.set().of(self.table).iter().any(|it| is_across(it.summary()))))
     }
 
     /// Returns false if a trim must wait for an old reader. A fold would then rewrite everything, and drop nothing.
@@ -162,7 +172,9 @@ impl Tending<'_> {
         let transactions = shared.visibility.transactions.load();
         for piece in set.of(self.table).iter() {
             let is_committed = piece.committed_by(&transactions).is_some_and(|at| at <= self.bounds.horizon);
-            groups.entry(piece.summary().staged_by.filter(|_| !is_committed)).or_default().push(piece);
+            if is_committed || piece.summary().staged_by.is_some() {
+                groups.entry(piece.summary().staged_by.filter(|_| !is_committed)).or_default().push(piece);
+            }
         }
         groups
     }

@@ -16,6 +16,8 @@ pub struct Rig {
     options: StoreOptions,
     /// Its stores retire transactions as early as they can.
     pub is_cramped: bool,
+    /// Its follower seals some small commits too.
+    pub has_backlogs: bool,
 }
 
 pub fn on_both_engines(story: impl AsyncFn(&Rig)) {
@@ -42,6 +44,7 @@ impl Rig {
             root: root.to_owned(),
             options: StoreOptions { memory_bytes: 16 << 20, engine, segment_bytes: 0 },
             is_cramped: false,
+            has_backlogs: false,
         }
     }
 
@@ -67,19 +70,24 @@ impl Rig {
             machine: self.machine.clone(),
             root: self.root.clone(),
             options: StoreOptions { segment_bytes, ..self.options },
-            is_cramped: self.is_cramped,
+            ..*self
         }
     }
 
     /// The same, with stores that have this much memory.
     pub fn with_memory(&self, memory_bytes: u64) -> Rig {
         let options = StoreOptions { memory_bytes, ..self.options };
-        Rig { machine: self.machine.clone(), root: self.root.clone(), options, is_cramped: self.is_cramped }
+        Rig { machine: self.machine.clone(), root: self.root.clone(), options, ..*self }
     }
 
     /// The same, with stores that have only this much memory, and retire transactions early.
     pub fn cramped(&self, memory_bytes: u64) -> Rig {
         Rig { is_cramped: true, ..self.with_memory(memory_bytes) }
+    }
+
+    /// The same, with a follower that seals some small commits.
+    pub fn with_backlogs(self) -> Rig {
+        Rig { has_backlogs: true, ..self }
     }
 
     fn limited(&self, store: Store) -> Store {

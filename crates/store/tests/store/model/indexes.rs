@@ -43,7 +43,7 @@ fn put_entry(out: &mut Entries, columns: &[i64]) {
 }
 
 impl IndexChecks {
-    fn new(is_damaging: bool) -> IndexChecks {
+    pub(super) fn new(is_damaging: bool) -> IndexChecks {
         let two_columns = computed(1, &[0, 2], |row, out| {
             put_entry(out, &[bucket(field(row, 2), 3), bucket(field(row, 0), 5)]);
             Ok(())

@@ -189,6 +189,7 @@ struct Follower<'a> {
     is_exact_from: usize,
     has_lockers: bool,
     seals: bool,
+    has_backlogs: bool,
     keys: u64,
     /// One that is under way, and goes on a little at a time between other acts.
     vacuum: Option<Vacuum>,
@@ -290,6 +291,17 @@ impl Follower<'_> {
         }
     }
 
+    /// Seals the next few small commits. Some may then be written again, as after a crash. All but the
+    /// last of the others count as written.
+    fn apply_backlog(&mut self) -> Result<(), Fault> {
+        let small =
+            |step: &Step| if let Event::Small(it) = &step.event { Some((step.span.start, it.clone())) } else { None };
+        let ahead = Vec::from_iter(self.log[self.written..].iter().take(self.random.random_range(1..20)).map(small));
+        self.store.apply_backlog(&Vec::from_iter(ahead.iter().flatten().cloned()))?;
+        self.written += self.random.random_range(0..ahead.iter().take_while(|it| it.is_some()).count());
+        Ok(())
+    }
+
     fn advance(&mut self) -> Result<(), Fault> {
         let step = &self.log[self.written];
         match step.event {
@@ -298,9 +310,11 @@ impl Follower<'_> {
                 self.catch_up(xid, self.written)?;
                 self.write(step)?;
             }
+            Event::Small(_) if self.has_backlogs && self.random.random_bool(0.7) => self.apply_backlog()?,
             _ => self.write(step)?,
         }
         self.written += 1;
+        let step = &self.log[self.written - 1];
         if self.random.random_bool(0.6) {
             self.store.publish(step.span.end, step.span.start)?;
         }
@@ -463,6 +477,7 @@ async fn follow_and_read(rig: &Rig, seed: u64, source: Source, reading: Reading<
         is_exact_from: 0,
         has_lockers: source == Source::Primary && !seals && !rig.is_cramped,
         seals,
+        has_backlogs: rig.has_backlogs,
         keys,
         vacuum: None,
         tally: Tally::default(),
@@ -571,6 +586,20 @@ fn random_histories_from_postgres_in_segments_on_the_simulated_engine() {
 fn random_histories_in_segments_on_rocksdb() {
     for (seed, source) in (5000..5010).zip([Source::Primary, Source::Postgres].into_iter().cycle()) {
         rig::on_rocks(async |rig| _ = follow_with_segments(rig, seed, source).await);
+    }
+}
+
+/// Each history is read plainly, through indexes or by marks, and some have no memory to spare.
+#[test]
+fn random_histories_whose_small_commits_are_sealed() {
+    for seed in chosen(9000..9054) {
+        rig::simulated(seed, async |rig| {
+            let rig = if seed % 7 == 0 { rig.cramped(8 << 10) } else { rig.with_memory(16 << 20) };
+            let rig = rig.with_segments([1, 64, 256, 1024, 4096][seed as usize % 5]).with_backlogs();
+            let (source, checks) = ([Source::Primary, Source::Postgres][seed as usize % 2], IndexChecks::new(false));
+            let reading = [Reading::Plainly, Reading::ByIndexes(&checks), Reading::ByMarks][seed as usize / 6 % 3];
+            follow_and_read(&rig, seed, source, reading).await;
+        });
     }
 }
 
