@@ -175,6 +175,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [511](511-four-crates-of-sql.md) Four crates of SQL, and one walk
 - [580](580-a-long-read-gives-up-its-place.md) A long read gives up its place
 - [581](581-plans-that-outlast-ddl.md) Plans that outlast DDL on other names
+- [582](582-more-of-a-page-by-row.md) More of a page by row
 
 ## Memory
 
