@@ -31,9 +31,12 @@ pub(crate) struct Exclusions {
 impl Exclusions {
     /// `now` is the table's present definition, unless it has been dropped.
     pub fn of(oid: Option<u32>, now: Option<&Table>, protections: &Protections) -> Exclusions {
-        let listed = oid.map(|oid| protections.kept_off.columns_of(oid).map(u16::cast_signed).collect());
+        let listed: Option<BTreeSet<_>> =
+            oid.map(|oid| protections.kept_off.columns_of(oid).map(u16::cast_signed).collect());
+        // A session lists its exclusions in its first frame, and the definition that lacks those columns comes later.
+        let is_unlisted = |number: &i16| listed.as_ref().is_none_or(|listed| !listed.contains(number));
         Exclusions {
-            shown: now.iter().flat_map(|now| now.column_numbers()).collect(),
+            shown: now.iter().flat_map(|now| now.column_numbers()).filter(is_unlisted).collect(),
             listed: listed.or(now.is_none_or(|now| now.excluded_columns.is_empty()).then(BTreeSet::new)),
             names: protections.choices.excluded_columns.iter().map(|it| it.column.clone()).collect(),
         }
