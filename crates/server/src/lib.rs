@@ -192,11 +192,15 @@ impl Server {
                 () = slot.activity.terminate.notified() => terminated(),
             }
         }]);
-        tokio::select! {
+        let mut session = Session::new(client, settings, context, self.env.clock.clone(), &self.source_defaults);
+        let outcome = tokio::select! {
             biased;
             ended = ended.next() => Err(ended.expect("the set is not empty")),
-            outcome = Session::new(client, settings, context, self.env.clock.clone(), &self.source_defaults).run() => outcome,
-        }
+            outcome = session.run() => outcome,
+        };
+        // Its advisory locks and its row in `pg_stat_activity` go with the slot. Whoever sees them gone must see its commits.
+        let _ = login.database.durable(session.close()).await;
+        outcome
     }
 
     fn context(&self, user: User, database: Arc<dyn Database>, activity: Arc<Activity>) -> Context {

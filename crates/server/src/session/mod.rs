@@ -110,7 +110,7 @@ impl<'a> Session<'a> {
 
     /// Returns when the client leaves, or with the reason why it can be served no more. Either way an
     /// open transaction is rolled back.
-    pub async fn run(mut self) -> SqlResult<()> {
+    pub async fn run(&mut self) -> SqlResult<()> {
         Box::pin(self.run_login_triggers()).await?;
         self.ready();
         // This makes the socket this task's, before any courier can write to it.

@@ -9,7 +9,7 @@ use freshet_sql::memory::{Tally, out_of_memory};
 use freshet_sql::snapshots;
 use freshet_sql::syntax::{Control, Modes};
 use freshet_types::database::{Isolation, Savepoint, Transaction};
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
 use pgwire::messages::response::TransactionStatus;
 
 use super::Session;
@@ -336,7 +336,17 @@ impl Session<'_> {
         self.client.replies.rest_on(lsn);
         self.context.session.after = self.context.session.after.max(lsn);
         self.settings.end_local();
+        // The next statement may free a lock, whose next holder must see this commit.
+        if !self.context.session.activity.advisory_locks.lock().is_empty() {
+            // If the commit never becomes durable, neither does the reply leave.
+            let _ = self.context.runtime.database.durable(lsn).await;
+        }
         Ok(())
+    }
+
+    /// Ends the session. Returns the position that must be durable before other sessions learn of that.
+    pub fn close(self) -> Lsn {
+        self.context.session.after
     }
 
     /// Only the cursors that earlier transactions have held remain.
