@@ -55,8 +55,8 @@ pub struct CatalogCheckpoint {
 /// The columns whose values replicas may have.
 struct ShownColumns {
     committed: Catalog,
-    /// Those with a stored default that open transactions have written, as each sees them.
-    uncommitted: BTreeSet<(Oid, i16)>,
+    /// Those with a stored default that open transactions have written, each with the number and name that it has there.
+    uncommitted: BTreeSet<(Oid, i16, String)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +72,7 @@ impl ShownColumns {
     fn has(&self, column: &PgAttribute) -> bool {
         let committed = self.committed.tables.get(&column.attrelid);
         committed.and_then(|table| shown_name(&table.schema, column.attnum)).is_some_and(|name| name == column.attname)
-            || self.uncommitted.contains(&(column.attrelid, column.attnum))
+            || self.uncommitted.contains(&(column.attrelid, column.attnum, column.attname.clone()))
     }
 }
 
@@ -97,10 +97,9 @@ impl CatalogCheckpoint {
             let mut uncommitted = BTreeSet::new();
             for (view, columns) in feeder.follower.uncommitted_defaults() {
                 let mut judging = judge.at(view);
-                let is_shown = |&(oid, number): &(Oid, i16)| {
-                    judging.table(oid).is_some_and(|it| shown_name(&it, number).is_some())
-                };
-                uncommitted.extend(columns.into_iter().filter(is_shown));
+                let if_shown =
+                    |(oid, number)| Some((oid, number, judging.table(oid).and_then(|it| shown_name(&it, number))?));
+                uncommitted.extend(columns.into_iter().filter_map(if_shown));
             }
             ShownColumns { committed: known.clone(), uncommitted }
         });

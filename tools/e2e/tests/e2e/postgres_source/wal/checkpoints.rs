@@ -197,6 +197,22 @@ async fn nor_has_it_one_in_a_dead_tuple_whose_column_has_been_dropped_or_rolled_
 }
 
 #[tokio::test]
+async fn nor_one_whose_number_an_open_transaction_has_given_to_another_column() {
+    let [shown, rolled_back] = ["8f14e45fceea", "45c48cce2e2d"];
+    let tables = "CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY, secret text)";
+    let mut trio = Trio::start_with(tables, &["--read", "wal", "--exclude-columns", "secret"]).await;
+    trio.wait_for_hand_overs(1).await;
+    let steps = format!(
+        "SAVEPOINT s; ALTER TABLE users ADD secret text DEFAULT '{rolled_back}'; ROLLBACK TO s;
+         ALTER TABLE users ADD note text DEFAULT '{shown}'"
+    );
+    let _migration = trio.begin(&steps).await;
+    trio.wait_for_checkpoint(&trio.decoder).await;
+    trio.decoder.kill();
+    assert_eq!([shown, rolled_back].map(|it| has_on_disk(&trio.decoder, it)), [true, false]);
+}
+
+#[tokio::test]
 async fn the_mirror_goes_on_from_the_checkpoint_and_has_what_changed_meanwhile() {
     let postgres = Postgres::start_with(&["wal_level=logical", "log_statement=all"]).await;
     sql(&postgres.connect().await, &format!("{ORDERS} {EVENTS}")).await;
