@@ -26,7 +26,7 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "TABLE,..", value_delimiter = ',')]
     exclude: Vec<String>,
 
-    /// Keep these columns off the replicas. One that is named without a table is meant in all of them
+    /// Keep these columns off the replicas. One that is named without a table is meant in all of them, and must exist; *.COLUMN need not
     #[arg(long, value_name = "[TABLE.]COLUMN,..", value_delimiter = ',', value_parser = sql_names)]
     exclude_columns: Vec<String>,
 
@@ -131,6 +131,7 @@ impl PostgresArgs {
         }
         let (excluded, ignores_row_security) = (self.exclude.clone(), self.ignore_row_security);
         let excluded_columns = self.exclude_columns.iter().map(|name| column_name(name)).collect::<Result<_, _>>()?;
+        let future_columns = self.exclude_columns.iter().filter(|name| of_any_table(name).is_some());
         let collation_stand_ins = self.collation_stand_in.iter().cloned().collect();
         let lifted_columns = self.lift.iter().filter_map(|text| text.strip_prefix("exclude-columns="));
         Ok(Source {
@@ -148,6 +149,7 @@ impl PostgresArgs {
             selection,
             excluded,
             excluded_columns,
+            future_columns: future_columns.map(|name| column_name(name)).collect::<Result<_, _>>()?,
             ignores_row_security,
             follows_passwords: self.source_passwords,
             verifier_key: None,
@@ -237,9 +239,19 @@ pub fn is_url(source: &str) -> bool {
     freshet_net::sql_client::is_connection_string(source)
 }
 
-/// A column may be excluded before it exists, so nothing else would tell that `a;b`, `'a'` or `*_hash` matches none.
+/// The column of an entry `*.COLUMN`, which may be one that no table has yet.
+fn of_any_table(text: &str) -> Option<&str> {
+    text.trim_start().strip_prefix("*.").filter(|column| TableName::parse(&format!("any.{column}")).is_some())
+}
+
+/// A column may be excluded before it exists, so nothing else might tell that `a;b`, `'a'` or `*_hash` matches none.
 fn sql_names(text: &str) -> Result<String, String> {
-    let mut words = text.split('"').step_by(2).flat_map(|unquoted| unquoted.split('.')).map(str::trim);
+    let mut words = of_any_table(text)
+        .unwrap_or(text)
+        .split('"')
+        .step_by(2)
+        .flat_map(|unquoted| unquoted.split('.'))
+        .map(str::trim);
     // SQL takes any character beyond ASCII in a name, but these are an editor's quotes or another script's separators.
     let is_odd = |it: char| (it.is_ascii_punctuation() && !"_$".contains(it)) || "“”„‘’«»，；、".contains(it);
     let odd_in = |word: &str| word.starts_with('$').then_some('$').or(word.chars().find(|&it| is_odd(it)));
@@ -256,7 +268,7 @@ fn wal_cap(text: &str) -> Result<ByteSize, String> {
 }
 
 fn column_name(text: &str) -> anyhow::Result<ColumnName> {
-    if let Some(alone) = TableName::parse(&format!("any.{text}")) {
+    if let Some(alone) = TableName::parse(&format!("any.{}", of_any_table(text).unwrap_or(text))) {
         return Ok(ColumnName { schema: String::new(), table: String::new(), column: alone.table.into() });
     }
     // A quoted name may have a dot in it, so each dot is tried.

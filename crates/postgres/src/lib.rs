@@ -76,6 +76,8 @@ pub struct Source {
     pub excluded: Vec<String>,
     /// Kept off the replicas, in the tables beneath theirs too.
     pub excluded_columns: Vec<ColumnName>,
+    /// Those of them that no table need have yet.
+    pub future_columns: Vec<ColumnName>,
     /// Whether tables with row security show every row to every user of a replica.
     pub ignores_row_security: bool,
     /// Whether the roles' passwords are to log in to replicas. A decoder then needs `verifier_key`.

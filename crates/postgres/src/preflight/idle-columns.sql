@@ -5,9 +5,9 @@ WITH columns AS MATERIALIZED (
         AND relnamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('pg_catalog', 'information_schema'))
 )
 SELECT to_json(ARRAY(
-    SELECT concat('--exclude-columns ', spelled, ' matches no column so far', '; perhaps you mean ' || (
+    SELECT concat('--exclude-columns ', spelled, ' matches no column', coalesce('; perhaps you mean ' || (
         SELECT min(quote_literal(quote_ident(attname))) FROM columns WHERE lower(attname) = lower(wanted::name)
-    ))
+    ), '; correct it, or write ' || quote_literal('*.' || spelled) || ' for one that is yet to come'))
     FROM (VALUES $NAMES) AS wanted (spelled, wanted)
     WHERE NOT EXISTS (SELECT FROM columns WHERE attname = wanted::name)
 ))

@@ -173,7 +173,7 @@ pub(crate) async fn check_new_publication(source: &Source, earlier: &Catalog) ->
     verdict(publication_problems(&mut sql, source).await?)
 }
 
-/// Fails if an entry of `--exclude` names no table, unless it is among the `earlier` ones.
+/// Fails if an entry of `--exclude` names no table, or a bare one of `--exclude-columns` no column, unless it is among the `earlier` ones.
 pub(crate) async fn check_exclusions(source: &Source, earlier: &Choices) -> Result<()> {
     let Choices { excluded, excluded_columns, .. } = source.choices();
     let has_new_bare_name = excluded_columns.difference(&earlier.excluded_columns).any(|it| it.table.is_empty());
@@ -184,20 +184,19 @@ pub(crate) async fn check_exclusions(source: &Source, earlier: &Choices) -> Resu
     verdict(idle_exclusions(&mut sql, source, earlier).await?)
 }
 
-/// A new bare entry of `--exclude-columns` that names no column only gets a warning: it may be meant for one that a
-/// migration will add. The judge sets tables aside if an entry has the wrong case, or the wrong table.
+/// An entry of `--exclude-columns` with the wrong case, or the wrong table, leaks nothing: the judge sets tables aside.
 async fn idle_exclusions(sql: &mut Connection, source: &Source, earlier: &Choices) -> Result<Vec<String>> {
     let Choices { excluded, excluded_columns, .. } = source.choices();
     let column_row = |it: &ColumnName| [&it.to_string(), &*it.column].map(escape_literal).join(", ");
     let columns = excluded_columns.difference(&earlier.excluded_columns).filter(|it| it.table.is_empty());
-    let columns = Vec::from_iter(columns.map(column_row));
-    for complaint in complaints(sql, include_str!("idle-columns.sql"), columns).await? {
-        warn!("{complaint}");
-    }
+    let columns = Vec::from_iter(columns.filter(|it| !source.future_columns.contains(it)).map(column_row));
+    let mut problems = complaints(sql, include_str!("idle-columns.sql"), columns).await?;
+    problems.extract_if(.., |it| it.contains("; perhaps you mean ")).for_each(|of_case| warn!("{of_case}"));
     let table_row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
     let tables = excluded.difference(&earlier.excluded).filter_map(|name| TableName::parse(name));
     let tables = Vec::from_iter(tables.map(table_row));
-    complaints(sql, include_str!("idle-exclusions.sql"), tables).await
+    problems.extend(complaints(sql, include_str!("idle-exclusions.sql"), tables).await?);
+    Ok(problems)
 }
 
 /// What `query` answers for these rows of `$NAMES`.

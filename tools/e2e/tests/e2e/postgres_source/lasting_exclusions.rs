@@ -204,6 +204,26 @@ async fn a_bare_column_that_matches_none_is_named_and_keeps_off_any_in_another_c
     assert_has_no_secret(&trio.decoder);
 }
 
+#[tokio::test]
+async fn a_bare_column_with_a_wrong_letter_is_refused_and_a_future_one_is_named_as_such() {
+    let postgres = source_with(&format!("{ORDERS} {USERS}")).await;
+    let mut decoder = decoder_at(&postgres.address, &["--exclude-columns=pasword"]);
+    decoder.start();
+    wait_for_log(&decoder, "cannot follow").await;
+    assert_mentions(&decoder.log(), &["--exclude-columns pasword matches no column", "'*.pasword'"]);
+    assert_has_no_secret(&decoder);
+
+    *decoder.flags.last_mut().unwrap() = "--exclude-columns=password,*.token".into();
+    decoder.restart().await;
+    let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    // The two forms are one exclusion, so the stream has it already.
+    *trio.decoder.flags.last_mut().unwrap() = "--exclude-columns=password,token".into();
+    trio.decoder.restart().await;
+    trio.run("ALTER TABLE orders ADD token text; INSERT INTO orders VALUES (1, 'first', 'hunter')").await;
+    wait_for_answer(&trio.replica, "TABLE orders", "1|first").await;
+    assert_has_no_secret(&trio.decoder);
+}
+
 /// An open job holds the slot back, so that does not show the disk's age.
 #[tokio::test]
 async fn a_decoder_on_an_old_disk_keeps_off_the_column_of_a_table_that_was_renamed_since() {
