@@ -1,5 +1,6 @@
 //! How the [`Catalog`] travels in the stream, so that a decoder which follows another always has the one for its
-//! place there. The source position that ends a frame carries what the frame changed in the catalog.
+//! place there. The source position that ends a frame carries what the frame changed in the catalog, and
+//! the digest of the result.
 //!
 //! A patch has the tables and the mirror's pages that have changed, and so costs the same among any number
 //! of others. For the overrides and the rest it has a splice of their bytes: what lies between a common
@@ -11,9 +12,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_types::decoder_catalog::{self, Update};
-use freshet_types::format::catalog_patch_base;
+use freshet_types::format::{catalog_patch_base, split_version, version_prefix};
 use freshet_types::mirror::PageId;
-use freshet_types::{Format, Malformed};
+use freshet_types::{Format, Malformed, SourcePosition};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -193,6 +194,34 @@ pub(super) fn to_stored(catalog: &Catalog, patch: &[u8]) -> Update {
         None => Update::default(),
         Some(StoredPatches { count: 0, .. }) => Update::whole(&pack_whole(catalog)),
         Some(StoredPatches { count, .. }) => Update::patch(count, patch),
+    }
+}
+
+/// What the [note](freshet_types::SourcePosition::note_in) of a frame's source position says of the catalog.
+pub struct Note<'a> {
+    /// The [`Catalog::history_digest`] of the version that holds after the frame. Formats 7 to 10 did not give it.
+    pub history_digest: Option<u64>,
+    /// Empty if the frame has changed nothing.
+    pub patch: &'a [u8],
+}
+
+impl Note<'_> {
+    /// An earlier format's note is a bare patch, whose own prefix has a lower version.
+    const VERSION: u8 = 11;
+
+    pub(super) fn encode(catalog: &Catalog, patch: &[u8]) -> Vec<u8> {
+        [&version_prefix(Note::VERSION), &catalog.history_digest.to_le_bytes()[..], patch].concat()
+    }
+
+    /// The note in a commit's changes. `None` unless that is a source position.
+    pub fn of(changes: &[u8]) -> Option<Note<'_>> {
+        let note = SourcePosition::note_in(changes)?;
+        Some(match split_version(note) {
+            (Note::VERSION, body) if let Some((digest, patch)) = body.split_first_chunk() => {
+                Note { history_digest: Some(u64::from_le_bytes(*digest)), patch }
+            }
+            _ => Note { history_digest: None, patch: note },
+        })
     }
 }
 

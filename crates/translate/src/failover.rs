@@ -47,7 +47,6 @@ pub fn enter_restart(log: &mut Sequencer, wal_end: Lsn) {
 
 /// Forgets the places in the WAL at which this server may have other records.
 fn forget_unproved_places(log: &mut Sequencer) {
-    log.are_sequences_in_doubt = true;
     let covered = log.catalog().tables.values().filter(|table| table.images_covered.is_some());
     for oid in Vec::from_iter(covered.map(|table| table.schema.oid)) {
         table_mut(log, oid).images_covered = None;

@@ -100,7 +100,7 @@ fn patches_add_up_to_the_catalog_and_are_as_small_as_their_changes() {
         }
         let last = log.finish_frame().frame.records().unwrap().pop().unwrap();
         let freshet_types::Record::Commit { changes, .. } = last.record else { panic!("it is no source position") };
-        let patch = SourcePosition::note_in(&changes).unwrap();
+        let patch = catalog_patch::Note::of(&changes).unwrap().patch;
         assert!(patch.len() < 1000, "{} bytes", patch.len());
         partners = catalog_patch::patched(&partners, patch).unwrap();
         assert!(Format::CATALOG.encode(&partners) == Format::CATALOG.encode(log.catalog()));

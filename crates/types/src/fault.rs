@@ -69,6 +69,18 @@ impl Fault {
         move |cause| Fault::Disk { path: path.to_owned(), cause }
     }
 
+    /// For `map_err` on opening a file or a directory that other files name. Its absence is damage, and no other error is.
+    pub fn needed(path: &Path) -> impl FnOnce(io::Error) -> Fault {
+        move |cause| {
+            if cause.kind() == io::ErrorKind::NotFound { Fault::missing(path) } else { Fault::disk(path)(cause) }
+        }
+    }
+
+    /// The damage of a directory that has lost this part.
+    pub fn missing(path: &Path) -> Fault {
+        Fault::damaged(path, 0)(Malformed("it is missing"))
+    }
+
     /// Nothing is lost, and the same may succeed once there is room. A failed sync never counts.
     pub fn is_full_disk(&self) -> bool {
         match self {

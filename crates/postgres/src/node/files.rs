@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_decoder::{Durability, OpenedFrame, Shell, Sorter};
 use freshet_env::Env;
 use freshet_log::{Next, control};
 use freshet_stream::Stream;
 use freshet_translate::Catalog;
+use freshet_translate::catalog_patch::Note;
 use freshet_translate::protections::Protections;
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
 use tokio::time::Instant;
@@ -61,6 +63,8 @@ impl Files {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
         let source_position = Some(source_position_ending(&frame)?);
+        let digest = last_changes(&frame)?.and_then(|changes| Note::of(&changes)?.history_digest);
+        digest.map_or(Ok(()), |digest| saved.check_is(digest))?;
         let catalog = (Lsn::ZERO, saved.last.1.clone());
         Ok(Some(Files { catalog, ..Files::assemble(shell, stream, saved, source_position) }))
     }
@@ -182,11 +186,16 @@ fn read_protections(env: &Env, path: &Path) -> Result<Option<Protections>, Fault
 }
 
 pub(super) fn source_position_ending(frame: &Frame) -> Result<SourcePosition, Fault> {
-    let source_position = match frame.records()?.pop().map(|located| located.record) {
-        Some(Record::Commit { changes, .. }) => SourcePosition::from_changes(&changes),
-        _ => None,
-    };
+    let source_position = last_changes(frame)?.and_then(|changes| SourcePosition::from_changes(&changes));
     source_position.ok_or_else(|| Fault::Inconsistent("the commit log does not end with a source position".into()))
+}
+
+/// The changes of the small commit that ends the frame, if one does.
+fn last_changes(frame: &Frame) -> Result<Option<Bytes>, Fault> {
+    Ok(match frame.records()?.pop().map(|located| located.record) {
+        Some(Record::Commit { changes, .. }) => Some(changes),
+        _ => None,
+    })
 }
 
 fn last_frame(stream: &Stream) -> Result<Option<Frame>, Fault> {

@@ -13,8 +13,8 @@ use freshet_env::Priority;
 use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, Request, STALE_AFTER, Sender};
 use freshet_stream::Stream;
 use freshet_stream::lanes::{Consumer, Follower, receive_frames};
-use freshet_translate::catalog_patch;
-use freshet_types::{Fault, Frame, Lsn, Record, SourcePosition, Xid};
+use freshet_translate::catalog_patch::{self, Note};
+use freshet_types::{Fault, Frame, Lsn, Record, Xid};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
@@ -136,7 +136,8 @@ impl Contents {
                 match &located.record {
                     Record::StreamCommit { xid, last, .. } => commits.push((*xid, last.through)),
                     Record::Commit { changes, .. } if located.end() > catalog.0 => {
-                        if let Some(patch) = SourcePosition::note_in(changes).filter(|patch| !patch.is_empty()) {
+                        if let Some(patch) = Note::of(changes).map(|note| note.patch).filter(|patch| !patch.is_empty())
+                        {
                             let (_, before) = catalogs.last().unwrap_or(catalog);
                             catalogs.push((located.end(), Arc::new(catalog_patch::patched(before, patch)?)));
                         }

@@ -1,7 +1,8 @@
 //! A decoder's catalog on its disk: one file has a whole version, and another the patches since.
 //!
 //! Each version is saved before the frame that brings it into force, with that frame's end. So
-//! wherever a crash cuts the commit log, the files have the catalog for that place.
+//! wherever a crash cuts the commit log, the files have the catalog for that place. Either file may
+//! still be an old one, so the version that they give is held against the digest in the log's last frame.
 //!
 //! A change costs a write of the patches. Once those are many, the whole version is written again.
 
@@ -47,9 +48,8 @@ impl SavedCatalog {
 
     /// Finds the version for a commit log that ends at `end`. `None` if all are later.
     pub fn open(env: &Env, dir: &Path, end: Lsn) -> Result<Option<SavedCatalog>, Fault> {
-        let missing = |path: &Path| Fault::damaged(path, 0)(Malformed("the file is missing"));
         let path = dir.join(WHOLE_FILE);
-        let versions = control::read::<Vec<CatalogVersion>>(env, &path)?.ok_or_else(|| missing(&path))?;
+        let versions = control::read::<Vec<CatalogVersion>>(env, &path)?.ok_or_else(|| Fault::missing(&path))?;
         let mut has_later = versions.iter().any(|&(from, _)| from > end);
         let Some(mut last) = versions.into_iter().rfind(|&(from, _)| from <= end) else { return Ok(None) };
 
@@ -57,7 +57,7 @@ impl SavedCatalog {
         let mut patches: Vec<(Lsn, Bytes)> = match control::read(env, &path)? {
             Some(patches) => patches,
             None if !takes_patches(&last) => Vec::new(),
-            None => return Err(missing(&path)),
+            None => return Err(Fault::missing(&path)),
         };
         has_later |= patches.iter().any(|&(from, _)| from > end);
         patches.retain(|&(from, _)| last.0 < from && from <= end);
@@ -70,6 +70,15 @@ impl SavedCatalog {
             return SavedCatalog::create(env, dir, last).map(Some);
         }
         Ok(Some(SavedCatalog { env: env.clone(), dir: dir.into(), patches, last }))
+    }
+
+    /// Fails unless the last version is the one that has this digest.
+    pub fn check_is(&self, history_digest: u64) -> Result<(), Fault> {
+        if self.last.1.history_digest == history_digest {
+            return Ok(());
+        }
+        let cause = Malformed("it does not have the catalog that goes with the commit log's end");
+        Err(Fault::damaged(&self.dir.join(PATCHES_FILE), 0)(cause))
     }
 
     /// Adds versions after the one that is `in_force`, durably.

@@ -122,7 +122,7 @@ fn the_patches_in_a_samples_log_add_up_to_its_catalog() {
         let mut catalog = Catalog::default();
         for located in frames.iter().flat_map(|frame| frame.records().unwrap()) {
             if let Record::Commit { changes, .. } = located.record
-                && let Some(patch) = SourcePosition::note_in(&changes).filter(|patch| !patch.is_empty())
+                && let Some(patch) = catalog_patch::Note::of(&changes).map(|it| it.patch).filter(|it| !it.is_empty())
             {
                 catalog = catalog_patch::patched(&catalog, patch).unwrap();
             }

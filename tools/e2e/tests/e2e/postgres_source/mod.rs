@@ -54,6 +54,7 @@ mod moved_keys;
 mod new_slot;
 mod odd_catalogs;
 mod old_disks;
+mod old_files;
 mod old_transactions;
 mod owners_work;
 mod ownership;

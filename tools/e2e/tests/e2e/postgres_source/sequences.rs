@@ -26,16 +26,21 @@ const SLOW_READINGS: &str = "ALTER FUNCTION pg_catalog.pg_sequence_last_value RE
 
 #[tokio::test]
 async fn no_reading_outlasts_a_restore_that_has_lost_commits() {
-    restore_and_use_more_ids("INSERT INTO imports DEFAULT VALUES").await;
+    restore_and_use_more_ids("INSERT INTO imports DEFAULT VALUES", false).await;
 }
 
 #[tokio::test]
 async fn nor_one_that_has_lost_only_wal() {
-    restore_and_use_more_ids("SELECT").await;
+    restore_and_use_more_ids("SELECT", false).await;
+}
+
+#[tokio::test]
+async fn not_even_if_the_decoder_that_met_the_restore_ends_before_it_reads_them() {
+    restore_and_use_more_ids("SELECT", true).await;
 }
 
 /// The lost history's reading claims more WAL than the restored source has.
-async fn restore_and_use_more_ids(lost: &str) {
+async fn restore_and_use_more_ids(lost: &str, has_brief_session: bool) {
     let mut trio =
         Trio::start("CREATE TABLE imports (id serial PRIMARY KEY); INSERT INTO imports DEFAULT VALUES").await;
     let (backup, value) = (trio.back_up().await, "SELECT last_value FROM imports_id_seq");
@@ -45,6 +50,10 @@ async fn restore_and_use_more_ids(lost: &str) {
     assert_eq!(sql(&replica, value).await, trio.run(value).await);
     trio.restore(&backup).await;
     trio.run(SLOW_READINGS).await;
+    if has_brief_session {
+        trio.decoder.restart().await;
+        trio.decoder.kill();
+    }
     trio.run("INSERT INTO imports SELECT FROM generate_series(1, 100)").await;
     trio.decoder.restart().await;
     let has_rows = async || rows_or_refusal(&replica, "SELECT 1 FROM imports OFFSET 100").await.ok()?.pop();
