@@ -1,7 +1,7 @@
 //! One entry of Raft's log is one frame of the WAL. The same bytes are stored and sent:
 //!
 //! ```text
-//! tag | header: index, term, committed, positions, and what else it changes | the frame's payload
+//! tag | last change of members | header: index, term, committed, positions, and what else it changes | the frame's payload
 //! ```
 
 use bytes::Bytes;
@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::members::Members;
 
-/// No plain frame's payload begins with this.
-const TAG: u8 = 0xE0;
+/// No plain frame's payload begins with either of these. An entry of formats 7 to 10 does not give the last change.
+const TAG: u8 = 0xE1;
+const TAG_BEFORE_FORMAT_11: u8 = 0xE0;
 
 /// The end of an entry, and so of a log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,6 +40,8 @@ pub struct Entry {
     pub term: u64,
     pub(crate) committed: u64,
     pub(crate) term_id: Option<u64>,
+    /// The index of the last entry, through this one, that changes the members. Zero if it is not known.
+    pub(crate) last_change: u64,
     /// Who belongs to the group once this is committed, if that changes.
     pub members: Option<Members>,
     /// The records, as a store or a decoder takes them.
@@ -48,9 +51,12 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub(crate) fn encode(header: &Header, frame: &Frame) -> Bytes {
+    /// `earlier_change` is the index of the last entry before this one that changes the members.
+    pub(crate) fn encode(header: &Header, earlier_change: u64, frame: &Frame) -> Bytes {
+        let last_change = if header.members.is_some() { header.index } else { earlier_change };
         let mut bytes = Vec::with_capacity(64 + frame.payload.len());
-        postcard::to_io(&(TAG, header, frame.start, frame.end), &mut bytes).expect("a header is plain data");
+        postcard::to_io(&(TAG, last_change, header, frame.start, frame.end), &mut bytes)
+            .expect("a header is plain data");
         bytes.extend_from_slice(&frame.payload);
         bytes.into()
     }
@@ -63,14 +69,20 @@ impl Entry {
     }
 
     pub(crate) fn from_bytes(bytes: Bytes) -> Result<Entry, Malformed> {
-        match postcard::take_from_bytes::<(u8, Header, Lsn, Lsn)>(&bytes) {
-            Ok(((TAG, Header { index, term, committed, term_id, members }, start, end), payload))
+        let malformed = Malformed("a frame of the WAL is not an entry");
+        let (last_change, rest) = match bytes.split_first() {
+            Some((&TAG, rest)) => postcard::take_from_bytes(rest).map_err(|_| malformed)?,
+            Some((&TAG_BEFORE_FORMAT_11, rest)) => (0, rest),
+            _ => return Err(malformed),
+        };
+        match postcard::take_from_bytes::<(Header, Lsn, Lsn)>(rest) {
+            Ok(((Header { index, term, committed, term_id, members }, start, end), payload))
                 if start < end && committed < index && members.as_ref().is_none_or(|it| it.voters().count() > 0) =>
             {
                 let frame = Frame { start, end, payload: bytes.slice_ref(payload) };
-                Ok(Entry { index, term, committed, term_id, members, frame, bytes })
+                Ok(Entry { index, term, committed, term_id, last_change, members, frame, bytes })
             }
-            _ => Err(Malformed("a frame of the WAL is not an entry")),
+            _ => Err(malformed),
         }
     }
 

@@ -89,9 +89,11 @@ impl Outline {
         self.members.drain(..unneeded.min(self.members.len().saturating_sub(CHANGES_KEPT_MIN)));
     }
 
-    /// As though these had always been the members, which no entry can bring about.
-    pub fn replace_members(&mut self, members: Members) {
-        self.members = vec![(1, members)];
+    /// As though these had always been the members, which no entry can bring about. The log's entries still
+    /// name their `last_change`, so the outline has one there.
+    pub fn replace_members(&mut self, members: Members, last_change: u64) {
+        self.members = vec![(1, members.clone())];
+        self.members.extend((last_change > 1).then_some((last_change, members)));
     }
 
     /// Whether the members that `other` has at `theirs` were ours once, and have been changed by `committed`.

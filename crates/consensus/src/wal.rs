@@ -2,6 +2,7 @@
 //!
 //! Writes go in this order: truncate the WAL, replace the control file, append, sync. So after any crash the
 //! outline is right for every entry in the WAL, and may only say too much of entries that did not get there.
+//! An old control file would say too little. So it is held against the last entry's term and last change of members.
 //! A lone voter then syncs the WAL's witness as well: no other has its commits, so it must know if they are damaged.
 //!
 //! A base backup replaces the WAL and the store together. Each such *generation* has directories of its own, and
@@ -149,12 +150,23 @@ impl Wal {
 
     /// `None` if the directory is not a voter's.
     pub fn open(env: &Env, data: &Path, options: LogOptions) -> Result<Option<Wal>, Fault> {
+        let Some(wal) = Wal::open_with_any_members(env, data, options)? else { return Ok(None) };
+        if wal.opened.control.outline.last_change() < wal.last_change() {
+            let cause = Malformed("it is older than the WAL, and lacks a change of the voters");
+            return Err(Fault::damaged(&wal.control_path, 0)(cause));
+        }
+        Ok(Some(wal))
+    }
+
+    /// The index of the last change of members, by the last entry.
+    fn last_change(&self) -> u64 {
+        self.opened.tail.last().map_or(0, |last| last.last_change)
+    }
+
+    fn open_with_any_members(env: &Env, data: &Path, options: LogOptions) -> Result<Option<Wal>, Fault> {
         let control_path = Wal::control_path(data);
         let Some(mut control) = control::read::<Control>(env, &control_path)? else { return Ok(None) };
         let dir = Wal::part(data, "wal", control.generation);
-        if env.disk.list(&dir).is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound) {
-            return Err(Fault::damaged(&dir, 0)(Malformed("it is missing")));
-        }
         let log = Log::open_witnessed(env, &dir, options)?;
         let (trimmed, committed, tail) = read_ends(&log.handle(), &control)?;
         let last = tail.last().map_or(committed, Entry::point);
@@ -202,13 +214,15 @@ impl Wal {
     }
 
     /// For a disaster: makes this the only voter, so that its next start commits the whole WAL. The members are new,
-    /// so none of the old ones can take part in what follows.
-    pub fn make_alone(self, address: &str) -> Result<(), Fault> {
-        let Contents { mut control, .. } = self.opened;
-        let members = new_members(&self.env, &[address.to_owned()]);
+    /// so none of the old ones can take part in what follows. Returns the WAL's end, unless the directory is no voter's.
+    pub fn make_alone(env: &Env, data: &Path, options: LogOptions, address: &str) -> Result<Option<Lsn>, Fault> {
+        let Some(wal) = Wal::open_with_any_members(env, data, options)? else { return Ok(None) };
+        let (last_change, end) = (wal.last_change(), wal.log().end());
+        let Contents { mut control, .. } = wal.opened;
+        let members = new_members(env, &[address.to_owned()]);
         (control.me, control.floor) = (members.sole_voter(), Point::default());
-        control.outline.replace_members(members);
-        control::write(&self.env, &self.control_path, &control)
+        control.outline.replace_members(members, last_change);
+        control::write(env, &wal.control_path, &control).map(|()| Some(end))
     }
 
     /// Durable on return. It waits while the disk is full.

@@ -3,13 +3,13 @@
 //! A generation is made whole before the control file names it, and an older one is removed only after that. While
 //! one is being made, a marker says so. By that a crash's leftovers are told from a directory that has lost a part.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use freshet_consensus::{Base, Wal};
 use freshet_env::Env;
 use freshet_log::control;
 use freshet_store::{Store, StoreOptions};
-use freshet_types::{DatabaseId, Fault, Lsn, Malformed};
+use freshet_types::{DatabaseId, Fault, Lsn};
 
 use crate::{PrimaryOptions, budget};
 
@@ -33,9 +33,8 @@ impl<'a> Directory<'a> {
     /// Makes a stopped voter's directory that of a lone voter, whose next start commits the whole WAL. Returns its end.
     pub fn make_alone(env: &Env, options: &PrimaryOptions) -> Result<Lsn, Fault> {
         let missing = || Fault::Setup(format!("{} holds no database; name another voter's", options.data.display()));
-        let wal = Directory::new(env, options).open_wal()?.ok_or_else(missing)?;
-        let end = wal.log().end();
-        wal.make_alone(NO_ADDRESS).map(|()| end)
+        let end = Wal::make_alone(env, &options.data, options.log, NO_ADDRESS)?;
+        end.map_or_else(|| Directory::new(env, options).check_is_empty().and(Err(missing())), Ok)
     }
 
     /// Makes a lone voter's directory of one that holds only `store`, flushed at `at`.
@@ -47,12 +46,17 @@ impl<'a> Directory<'a> {
     pub(crate) fn open_wal(&self) -> Result<Option<Wal>, Fault> {
         let data = &self.options.data;
         self.env.disk.create_dir(data).map_err(Fault::disk(data))?;
-        let unfinished = self.unfinished()?;
         match Wal::open(self.env, data, self.options.log)? {
             Some(wal) => Ok(Some(wal)),
-            None if self.generations()?.into_iter().all(|it| Some(it) == unfinished) => Ok(None),
-            None => Err(missing(&Wal::control_path(data))),
+            None => self.check_is_empty().map(|()| None),
         }
+    }
+
+    /// For a directory that has no control file. If it has a whole generation, it has lost that file.
+    fn check_is_empty(&self) -> Result<(), Fault> {
+        let unfinished = self.unfinished()?;
+        let is_empty = self.generations()?.into_iter().all(|it| Some(it) == unfinished);
+        if is_empty { Ok(()) } else { Err(Fault::missing(&Wal::control_path(&self.options.data))) }
     }
 
     pub(crate) fn store_path(&self, generation: u64) -> PathBuf {
@@ -61,9 +65,7 @@ impl<'a> Directory<'a> {
 
     pub(crate) fn open_store(&self, generation: u64) -> Result<Store, Fault> {
         let path = self.store_path(generation);
-        if self.env.disk.list(&path).is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound) {
-            return Err(missing(&path));
-        }
+        self.env.disk.list(&path).map_err(Fault::needed(&path))?;
         Store::open(self.env, &path, self.store_options()).inspect(|store| self.limit(store))
     }
 
@@ -126,8 +128,4 @@ impl<'a> Directory<'a> {
     fn store_options(&self) -> StoreOptions {
         StoreOptions { memory_bytes: budget::store_bytes(self.options), engine: self.options.engine, segment_bytes: 0 }
     }
-}
-
-fn missing(path: &Path) -> Fault {
-    Fault::damaged(path, 0)(Malformed("it is missing"))
 }

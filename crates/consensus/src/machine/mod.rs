@@ -294,10 +294,11 @@ impl Machine {
         }
         let (term, committed) = (self.raft.raft.term, self.raft.raft.raft_log.committed);
         let last = self.storage().last.index + frames.len() as u64;
+        let earlier_change = self.storage().control.outline.last_change();
         let entries = frames.iter().zip(self.storage().last.index + 1..).map(|(frame, index)| {
             let header =
                 Header { index, term, committed, term_id: None, members: self.next_members.take_if(|_| index == last) };
-            eraftpb::Entry { data: Entry::encode(&header, frame), ..Default::default() }
+            eraftpb::Entry { data: Entry::encode(&header, earlier_change, frame), ..Default::default() }
         });
         let entries = Vec::from_iter(entries).into();
         let proposal = Message { msg_type: MessageType::MsgPropose, from: self.me.0, entries, ..Default::default() };
@@ -458,14 +459,15 @@ impl Machine {
 
     /// Fills in the empty entry of a leader that has just been elected, in its log and in its messages.
     fn begin_term(&mut self) {
-        let (start, raft) = (self.storage().last.lsn, &mut self.raft.raft);
+        let (start, earlier_change) = (self.storage().last.lsn, self.storage().control.outline.last_change());
+        let raft = &mut self.raft.raft;
         let committed = raft.raft_log.committed;
         let Some(first) = raft.r.raft_log.unstable.entries.last_mut().filter(|it| it.data.is_empty()) else { return };
         let id = freshet_types::Term::id_from(self.settings.random.next_u64(), self.settings.is_restoring);
         let mut frame = FrameBuilder::new(start);
         frame.append(&Record::Term { id, kept: Vec::new() });
         let header = Header { index: first.index, term: first.term, committed, term_id: Some(id), members: None };
-        first.data = Entry::encode(&header, &frame.finish());
+        first.data = Entry::encode(&header, earlier_change, &frame.finish());
         let sent = raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
         sent.filter(|entry| entry.index == first.index).for_each(|entry| entry.data = first.data.clone());
     }

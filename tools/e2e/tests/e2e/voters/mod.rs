@@ -11,8 +11,10 @@ mod locks;
 mod membership;
 mod mishaps;
 mod night;
+mod old_files;
 mod old_members;
 mod orders;
+mod parting;
 mod restore;
 mod spare;
 

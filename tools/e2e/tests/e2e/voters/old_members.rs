@@ -9,7 +9,7 @@ use super::orders::execute;
 use crate::harness::{Group, Shows, connect, expect_failure, output_of, wait_for};
 
 /// An election may come in between, so it is run until it succeeds.
-async fn change(group: &Group, verb: &str, voter: usize) {
+pub(super) async fn change(group: &Group, verb: &str, voter: usize) {
     wait_for(&format!("voters {verb}"), async || {
         let mut command = group.change(verb, voter);
         tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap().status.success().then_some(())

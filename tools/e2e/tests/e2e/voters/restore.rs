@@ -16,7 +16,7 @@ const BILLING: &str = "DROP TABLE IF EXISTS invoices; CREATE TABLE invoices (id 
     DROP TABLE IF EXISTS keyless; CREATE TABLE keyless (id int); INSERT INTO keyless VALUES (1), (1)";
 const BILLED: &str = "SELECT count(*), sum(length(note)) FROM invoices; SELECT count(*) FROM keyless";
 
-fn restore(from: &Path, data: &Path) -> Command {
+pub(super) fn restore(from: &Path, data: &Path) -> Command {
     let mut command = freshet();
     command.arg("restore").arg("--from").arg(from).arg("--data").arg(data);
     command
