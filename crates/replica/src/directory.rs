@@ -1,7 +1,8 @@
 //! A replica's data directory:
 //!
 //! ```text
-//! copy         names the database and the store; written last, so half a base backup counts as none
+//! copy         names the database and the store
+//! spare        names a store that holds nothing of its own; a base backup's is renamed to `copy` once that is whole
 //! store/<n>/   each base backup gets a new name, and the last is kept until the new one is whole
 //! stream/      the commit log and the spools
 //! seeds/       checkpoints on their way to other replicas
@@ -9,7 +10,11 @@
 //! kept/        stores with commits that the source may have lost
 //! outdated/    the last store, until the source is known to have lost nothing while it was replaced
 //! ```
+//!
+//! Invariant: a store is removed only if it is the spare one, or beside another that has been opened. Without
+//! `copy`, any other is [moved aside](crate::moved_aside).
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -25,7 +30,9 @@ use tracing::debug;
 use crate::ReplicaOptions;
 
 pub(crate) const COPY: &str = "copy";
+const SPARE: &str = "spare";
 pub(crate) const STORES: &str = "store";
+pub(crate) const STREAM: &str = "stream";
 /// Left out of the store's budget for code, stacks and links' buffers.
 const OVERHEAD_BYTES: u64 = 96 << 20;
 /// So are the stagers' batches: usually two, each of which takes three times its size while it is sealed.
@@ -72,7 +79,7 @@ impl DataDirectory {
     }
 
     pub fn stream(&self) -> PathBuf {
-        self.data.join("stream")
+        self.data.join(STREAM)
     }
 
     pub fn store(&self, current: &CurrentStore) -> PathBuf {
@@ -134,36 +141,51 @@ impl DataDirectory {
         store
     }
 
-    /// The stream that is there, or else a new one that goes on from the store. One that begins later was made for a
-    /// base backup which was never finished.
-    pub fn open_stream(&self, current: &CurrentStore, store: &Store) -> Result<Stream, Fault> {
-        match Stream::open(&self.env, &self.stream(), self.stream)? {
-            Some((stream, _)) if stream.database() == current.database && stream.oldest_served() <= store.applied() => {
-                // RocksDB takes a MANIFEST that has lost its end for a torn write, and opens what was there before.
-                if store.history().terms().is_empty() && stream.tip_at(store.applied()).term.is_some() {
-                    return Err(Fault::DamagedStore(format!(
-                        "{}: it has lost its terms",
-                        self.store(current).display()
-                    )));
-                }
-                Ok(stream)
-            }
-            _ => {
-                // The store must never recover to a point before the stream's start.
-                store.flush()?;
-                self.create_stream(current.database, &store.recovery_point())
-            }
+    /// The stream that is there, whichever store it goes on from.
+    pub fn open_any_stream(&self) -> Result<Option<Stream>, Fault> {
+        Ok(Stream::open(&self.env, &self.stream(), self.stream)?.map(|(stream, _)| stream))
+    }
+
+    /// The stream that is there, if it goes on from the store. One that begins later was made for a base backup which was
+    /// never finished, or the store is an old one.
+    pub fn open_stream(&self, current: &CurrentStore, store: &Store) -> Result<Option<Stream>, Fault> {
+        let goes_on = |it: &Stream| it.database() == current.database && it.oldest_served() <= store.applied();
+        let Some(stream) = self.open_any_stream()?.filter(goes_on) else { return Ok(None) };
+        // RocksDB takes a MANIFEST that has lost its end for a torn write, and opens what was there before.
+        if store.history().terms().is_empty() && stream.tip_at(store.applied()).term.is_some() {
+            return Err(Fault::DamagedStore(format!("{}: it has lost its terms", self.store(current).display())));
         }
+        Ok(Some(stream))
+    }
+
+    /// What is left after the store's end of a stream that does not open. `None` if that was made for another store.
+    pub fn open_rest_of_stream(&self, current: &CurrentStore, store: &Store) -> Result<Option<Stream>, Fault> {
+        let open =
+            || Stream::open_after(&self.env, &self.stream(), self.stream, current.database, &store.recovery_point());
+        self.spare_store()?.is_none().then(open).transpose()
+    }
+
+    /// Replaces the stream by an empty one that goes on from the store.
+    pub fn restart_stream(&self, current: &CurrentStore, store: &Store) -> Result<Stream, Fault> {
+        // The store must never recover to a point before the stream's start.
+        store.flush()?;
+        let stream = self.create_stream(current.database, &store.recovery_point())?;
+        control::remove(&self.env, &self.data.join(SPARE)).map(|()| stream)
     }
 
     pub fn create_stream(&self, database: DatabaseId, at: &RecoveryPoint) -> Result<Stream, Fault> {
         Stream::create(&self.env, &self.stream(), self.stream, database, at)
     }
 
-    /// For a store that is wrong. From here on the directory counts as empty, though its files stay until a base backup
-    /// is on its way.
+    /// For a store that cannot be used. From here on the directory counts as empty, and its files are moved aside.
     pub fn disown(&self) -> Result<(), Fault> {
         control::remove(&self.env, &self.data.join(COPY))
+    }
+
+    /// The same for a store that has been kept, and whose files may go.
+    pub fn give_up(&self) -> Result<(), Fault> {
+        self.remove_other_stores()?;
+        self.rename(COPY, SPARE)
     }
 
     /// Names a store that is to come.
@@ -171,21 +193,51 @@ impl DataDirectory {
         CurrentStore { database, store: Path::new(STORES).join(format!("{:016x}", self.env.random.next_u64())) }
     }
 
-    pub fn adopt(&self, current: &CurrentStore) -> Result<(), Fault> {
-        control::write(&self.env, &self.data.join(COPY), current)
+    /// Call this before a base backup writes a file.
+    pub fn expect(&self, next: &CurrentStore) -> Result<(), Fault> {
+        control::write(&self.env, &self.data.join(SPARE), next)
     }
 
-    /// Removes every store but the current one: those that it replaced, and base backups that were never finished.
+    /// Makes the store that was [expected](DataDirectory::expect) the current one.
+    pub fn adopt(&self) -> Result<(), Fault> {
+        self.rename(SPARE, COPY)
+    }
+
+    fn spare_store(&self) -> Result<Option<CurrentStore>, Fault> {
+        match control::read(&self.env, &self.data.join(SPARE)) {
+            Err(Fault::Damaged { .. }) => Ok(None),
+            read => read,
+        }
+    }
+
+    /// The stores that are there, each as [`CurrentStore::store`] would name it.
+    pub fn stores(&self) -> Result<Vec<PathBuf>, Fault> {
+        let stores = self.data.join(STORES);
+        match self.env.disk.list(&stores) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            names => Ok(names.map_err(Fault::disk(&stores))?.iter().map(|name| Path::new(STORES).join(name)).collect()),
+        }
+    }
+
+    /// Removes the stores that the current one has replaced, and base backups that were never finished.
+    /// If there is no current one, only the spare one goes.
     pub fn remove_other_stores(&self) -> Result<(), Fault> {
-        let (stores, current) = (self.data.join(STORES), self.current_store()?);
-        let names = self.env.disk.list(&stores).unwrap_or_default();
-        let is_current = |dir: &PathBuf| current.as_ref().is_some_and(|current| self.store(current) == *dir);
-        let others: Vec<_> = names.iter().map(|name| stores.join(name)).filter(|dir| !is_current(dir)).collect();
+        let (current, spare) = (self.current_store()?, self.spare_store()?);
+        let is_needless = |store: &PathBuf| match &current {
+            Some(current) => current.store != *store,
+            None => spare.as_ref().is_some_and(|spare| spare.store == *store),
+        };
+        let others = Vec::from_iter(self.stores()?.into_iter().filter(is_needless));
         // After a failed write, the disk may still name another store than the file that we read.
         if !others.is_empty() {
             self.env.disk.sync_dir(&self.data).map_err(Fault::disk(&self.data))?;
         }
-        others.iter().try_for_each(|dir| self.remove(dir))
+        others.iter().try_for_each(|store| self.remove(&self.data.join(store)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<(), Fault> {
+        let (disk, to) = (&self.env.disk, self.data.join(to));
+        disk.rename(&self.data.join(from), &to).and_then(|()| disk.sync_dir(&self.data)).map_err(Fault::disk(&to))
     }
 
     fn remove(&self, dir: &Path) -> Result<(), Fault> {

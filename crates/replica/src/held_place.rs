@@ -36,7 +36,8 @@ pub(crate) fn open_store(
             (store, is_held.then_some(shown))
         }
         Ok(None) => return Ok((directory.open_store(current)?, None)),
-        Err(_) => (directory.open_store(current)?, None),
+        Err(Fault::Damaged { .. }) => (directory.open_store(current)?, None),
+        Err(fault) => return Err(fault),
     };
     if shown.is_none() {
         control::remove(env, &path)?;

@@ -6,7 +6,8 @@
 //! outdated/<seconds since 1970>-<position>/   the same, of a store or of tables that are merely being replaced
 //! ```
 //!
-//! A copy is made of hard links, so it takes room only as the replica moves on from those files.
+//! A copy is made of hard links, so it takes room only as the replica moves on from those files. A store that cannot be
+//! used is [moved](crate::moved_aside) here instead, with its stream.
 //!
 //! Invariant: only a person removes a copy from `kept`, and a store that cannot be kept is not given up.
 //!
@@ -14,6 +15,7 @@
 //! The source may be lost at any moment before the next store is whole, even while the replica is down.
 
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -31,13 +33,14 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tracing::warn;
+use tracing::{info, warn};
 
 use crate::ReplicaOptions;
-use crate::directory::{COPY, CurrentStore, STORES};
+use crate::directory::{COPY, CurrentStore, STORES, STREAM};
 use crate::halted_tables::HaltedTable;
 
-/// An empty file in a kept copy. It is written last, so a directory without it is not whole.
+/// An empty file in a kept copy. It and the file that names the store are written last, so a directory without either is
+/// not whole. The loss of one does not cost the copy.
 const MARK: &str = "kept-copy";
 /// The control file with a copy's [`Contents`]. Copies of formats 7 and 8 have none.
 const CONTENTS: &str = "contents";
@@ -70,9 +73,18 @@ pub(crate) struct Contents {
     /// If the copy has [only those tables](crate::narrowed_copies), the columns that each had excluded by then.
     #[serde(default)]
     pub narrowed_by: Option<Vec<Vec<String>>>,
+    /// It is [a store that could not be used](crate::moved_aside), and its stream. It may not open.
+    #[serde(default)]
+    pub is_moved_aside: bool,
 }
 
 impl Contents {
+    /// The contents of a whole store.
+    pub fn new(through: Lsn, history: History) -> Contents {
+        let (halted_tables, halted_oids, protections, narrowed_by, is_moved_aside) = Default::default();
+        Contents { through, history, halted_tables, halted_oids, protections, narrowed_by, is_moved_aside }
+    }
+
     pub fn halted(&self) -> Vec<HaltedTable> {
         let oids = self.halted_oids.iter().copied().chain(std::iter::repeat(None));
         self.halted_tables.iter().zip(oids).map(|(name, oid)| HaltedTable { name: name.clone(), oid }).collect()
@@ -88,6 +100,7 @@ impl Contents {
 
     fn include(&self, tip: Tip) -> bool {
         self.narrowed_by.is_none()
+            && !self.is_moved_aside
             && tip.lsn <= self.through
             && self.history.compare(self.through, tip) == Comparison::Same
     }
@@ -115,12 +128,15 @@ pub(crate) enum Fate {
 
 /// Whether `data` is a whole kept copy.
 pub(crate) fn is_kept_copy(env: &Env, data: &Path) -> bool {
-    env.disk.list(data).is_ok_and(|names| names.iter().any(|name| name == MARK))
+    env.disk.list(data).is_ok_and(|names| names.iter().any(|name| name == MARK || name == CONTENTS))
 }
 
-/// The commit at which the kept copy in `data` is to be read. `None` is its store's end.
+/// The commit at which the directory is to be read, if it is a kept copy of a snapshot. Any other goes on with its stream.
 pub(crate) fn position_of(env: &Env, data: &Path) -> Option<Lsn> {
-    contents_of(env, data).map(|contents| contents.through)
+    match contents_of(env, data) {
+        Some(contents) => Some(contents.through).filter(|_| !contents.is_moved_aside),
+        None => is_kept_copy(env, data).then_some(Lsn::MAX),
+    }
 }
 
 /// When a copy was made, since 1970, as its name has it.
@@ -193,20 +209,17 @@ impl KeptCopies {
         let mut outdated = self.outdated.lock();
         self.look(&mut outdated);
         let mut contents = Contents {
-            through: view.lsn(),
-            history: store.history().through(view.lsn()),
-            halted_tables: Vec::new(),
-            halted_oids: Vec::new(),
             protections: digest_of_protections(view).unwrap_or_default(),
-            narrowed_by: None,
+            ..Contents::new(view.lsn(), store.history().through(view.lsn()))
         };
         contents.set_halted(halted);
         let is_kept =
             self.list().iter().filter_map(|dir| contents_of(&self.env, dir)).any(|it| it.include(contents.tip()));
-        if is_kept || outdated.iter().flat_map(|(_, it)| it).any(|it| it.tip() == contents.tip()) {
+        if is_kept || outdated.iter().flat_map(|(_, it)| it).any(|it| !it.is_moved_aside && it.tip() == contents.tip())
+        {
             return Ok(());
         }
-        let dir = self.shelf(shelf).join(name_of(Duration::from_micros(self.env.clock.now().0), view.lsn()));
+        let dir = self.unused_place(shelf, view.lsn());
         store.checkpoint(&dir.join(store_within()))?;
         self.finish(&dir, database, &contents)?;
         if shelf == Shelf::Kept {
@@ -214,6 +227,40 @@ impl KeptCopies {
         }
         self.look(&mut outdated);
         Ok(())
+    }
+
+    /// Moves the replica's stores and its stream to a new copy, which names `current` as its store. Blocks.
+    pub fn move_aside(&self, current: &CurrentStore, shelf: Shelf, contents: &Contents) -> Result<(), Fault> {
+        let (disk, mut outdated) = (&self.env.disk, self.outdated.lock());
+        let dir = self.unused_place(shelf, contents.through);
+        // It counts as whole before it has anything, or a crash would leave the store where the next look removes it.
+        disk.create_dir(&dir).map_err(Fault::disk(&dir))?;
+        self.mark_whole(&dir, current, contents)?;
+        for part in [STREAM, STORES] {
+            match disk.rename(&self.data.join(part), &dir.join(part)) {
+                Err(cause) if cause.kind() == ErrorKind::NotFound && part == STREAM => {}
+                moved => moved.map_err(Fault::disk(&dir))?,
+            }
+        }
+        disk.sync_dir(&dir).and_then(|()| disk.sync_dir(&self.data)).map_err(Fault::disk(&dir))?;
+        match shelf {
+            Shelf::Kept => warn!("{}", describe_kept_copy(&dir.display().to_string())),
+            Shelf::Outdated => {
+                info!("the last store stays in {} until its commits are known to be safe", dir.display())
+            }
+        }
+        self.look(&mut outdated);
+        Ok(())
+    }
+
+    /// A directory for a new copy, whose name no other on either shelf has.
+    fn unused_place(&self, shelf: Shelf, through: Lsn) -> PathBuf {
+        let now = Duration::from_micros(self.env.clock.now().0);
+        let is_unused = |name: &String| {
+            [Shelf::Kept, Shelf::Outdated].iter().all(|&it| !is_kept_copy(&self.env, &self.shelf(it).join(name)))
+        };
+        let name = (0..).map(|later| name_of(now + Duration::from_secs(later), through)).find(is_unused);
+        self.shelf(shelf).join(name.expect("there are only so many copies"))
     }
 
     /// Keeps or removes each outdated copy, as `judge` says of its store's directory and its contents. Blocks, if there is one.
@@ -229,8 +276,7 @@ impl KeptCopies {
                     contents.set_halted(tables);
                     control::write(&self.env, &dir.join(CONTENTS), &contents)?;
                 }
-                // The mark goes first, so that half a copy is never taken for one. The next look removes the rest.
-                Fate::Remove => control::remove(&self.env, &dir.join(MARK))?,
+                Fate::Remove => self.unmark(dir)?,
                 // A person may have removed it.
                 Fate::Keep if !is_kept_copy(&self.env, dir) => {}
                 Fate::Keep => {
@@ -291,7 +337,7 @@ impl KeptCopies {
             // A crash may have left the same work done already.
             let moved = disk.remove_dir(&dir).and_then(|()| disk.rename(new, &dir));
             moved.and_then(|()| disk.sync_dir(&shelf)).map_err(Fault::disk(&dir))?;
-            control::remove(&self.env, &old.join(MARK))
+            self.unmark(old)
         };
         self.while_outdated(old, replace).map(drop)
     }
@@ -323,15 +369,23 @@ impl KeptCopies {
 
     /// Makes a whole copy of a directory that has a store.
     fn finish(&self, dir: &Path, database: DatabaseId, contents: &Contents) -> Result<(), Fault> {
+        self.env.disk.sync_dir(&dir.join(STORES)).map_err(Fault::disk(dir))?;
+        self.mark_whole(dir, &CurrentStore { database, store: store_within() }, contents)
+    }
+
+    /// The first step of removing a copy, so that half a copy is never taken for one. The next look removes the rest.
+    fn unmark(&self, dir: &Path) -> Result<(), Fault> {
+        [COPY, MARK].iter().try_for_each(|name| control::remove(&self.env, &dir.join(name)))
+    }
+
+    fn mark_whole(&self, dir: &Path, current: &CurrentStore, contents: &Contents) -> Result<(), Fault> {
         let disk = &self.env.disk;
-        let current = CurrentStore { database, store: store_within() };
-        disk.sync_dir(&dir.join(STORES)).map_err(Fault::disk(dir))?;
         let present = disk.list(&self.data).map_err(Fault::disk(&self.data))?;
         for name in present.iter().filter(|name| self.inherited_files.contains(&name.as_str())) {
             disk.link(&self.data.join(name), &dir.join(name)).map_err(Fault::disk(dir))?;
         }
         control::write(&self.env, &dir.join(CONTENTS), contents)?;
-        control::write(&self.env, &dir.join(COPY), &current)?;
+        control::write(&self.env, &dir.join(COPY), current)?;
         disk.create(&dir.join(MARK)).and_then(|_| disk.sync_dir(dir)).map_err(Fault::disk(dir))
     }
 
@@ -353,7 +407,9 @@ impl KeptCopies {
             let dir = shelf.join(name);
             // One that cannot be listed just now may well be whole.
             match self.env.disk.list(&dir) {
-                Ok(names) if !names.iter().any(|name| name == MARK) => drop(self.env.disk.remove_dir(&dir)),
+                Ok(names) if !names.iter().any(|name| name == MARK || name == COPY) => {
+                    drop(self.env.disk.remove_dir(&dir))
+                }
                 _ => whole.push(dir),
             }
         }

@@ -7,6 +7,7 @@
 //! | it is to be replaced, and nobody vouches for it | kept |
 //! | it is to be replaced, with a vouch | held until one vouch covers both it and a successor that answers, and has its tables |
 //! | readers [lose a table](crate::halted_tables) for over a second | held likewise, and until that table is back |
+//! | it cannot be used | [moved aside](crate::moved_aside), and held likewise |
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -22,6 +23,7 @@ use tracing::{debug, warn};
 
 use crate::halted_tables::{HaltedTable, LastRead, lost_between};
 use crate::kept_copies::{Contents, Fate, Shelf};
+use crate::moved_aside::fate_beside;
 use crate::node::Node;
 use crate::source_history::has_source_rows;
 
@@ -159,11 +161,17 @@ impl Node {
                 // Tables that are back are kept with the whole store, which then settles this copy.
                 return if halted_tables.is_empty() || !are_tables_back { Fate::Keep } else { Fate::Undecided };
             }
-            let Some(vouch) = &report.vouch else { return Fate::Undecided };
             let successor = {
                 let parts = self.parts.read();
                 parts.store.clone().filter(|_| parts.is_ready)
             };
+            // The built-in primary vouches for nothing, and nothing is lost with a stream that has had no frame.
+            if copy.is_moved_aside
+                && (report.timeline.is_none() && !self.source_history.is_behind_postgres() || outdated.term.is_none())
+            {
+                return successor.map_or(Fate::Undecided, |it| fate_beside(copy, &it.history(), it.applied()));
+            }
+            let Some(vouch) = &report.vouch else { return Fate::Undecided };
             let successor = successor.filter(|store| are_tables_back && vouch.covers(store.tip()));
             let is_room_needed = self.has_met_full_disk.load(Relaxed) || self.env.room.check().is_err();
             match (vouch.covers(outdated), successor) {
@@ -191,6 +199,9 @@ impl Node {
         }
         if halted.is_empty() {
             return Ok(Fate::Remove);
+        }
+        if copy.is_moved_aside {
+            return Ok(Fate::Undecided);
         }
         let (_outdated, then) = self.directory.open_aside(files, copy.through)?;
         let lost = lost_between(&then, &now, halted.iter())?;

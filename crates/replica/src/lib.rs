@@ -21,6 +21,7 @@ mod halted_tables;
 mod held_place;
 mod kept_copies;
 mod last_copy;
+mod moved_aside;
 mod narrow_store;
 mod narrowed_copies;
 mod node;

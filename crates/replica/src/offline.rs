@@ -37,17 +37,29 @@ pub async fn replay(env: &Env, options: ReplicaOptions) -> Result<Replayed, Faul
 }
 
 /// Opens the node's stream, which must be closed, and applies all of it that is whole. Returns why the store stops
-/// short of its end, if it does.
+/// short of its end, or may.
 pub(crate) async fn apply_own_stream(node: &Arc<Node>, store: &Store) -> Result<Option<String>, Fault> {
     let Some(current) = node.directory.current_store()? else { return Ok(None) };
-    let shortfall = match node.directory.open_stream(&current, store) {
-        Ok(stream) => apply_all(node, &stream, store).await,
-        Err(fault) => Err(fault),
+    let (stream, doubt) = match node.directory.open_stream(&current, store) {
+        Ok(Some(stream)) => (Ok(Some(stream)), None),
+        Ok(None) if node.directory.open_any_stream()?.is_some() => {
+            return Ok(Some("its stream does not go back to its store".into()));
+        }
+        Ok(None) => {
+            let missing = Fault::missing(&Stream::checkpoint_in(&node.directory.stream()));
+            (node.directory.open_rest_of_stream(&current, store), Some(missing))
+        }
+        Err(damage @ Fault::Damaged { .. }) => (node.directory.open_rest_of_stream(&current, store), Some(damage)),
+        Err(fault) => return Err(fault),
+    };
+    let shortfall = match stream {
+        Ok(Some(stream)) => apply_all(node, &stream, store).await,
+        other => other.map(|_| None),
     };
     node.activity.lock().awaited = None;
     match shortfall {
         Err(damage @ Fault::Damaged { .. }) => Ok(Some(damage.to_string())),
-        other => other,
+        other => Ok(other?.or(doubt.map(|damage| damage.to_string()))),
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshet_net::peer::Broken;
 use freshet_store::{Snapshot, Store};
-use freshet_types::{Fault, Lsn};
+use freshet_types::Fault;
 use tracing::warn;
 
 use crate::node::Node;
@@ -16,12 +16,11 @@ use crate::{held_place, kept_copies, offline};
 pub(crate) fn open(node: &Node) -> Result<Store, Fault> {
     let incomplete = || Fault::Setup("that kept copy has lost its files; use another replica's".into());
     let current = node.directory.current_store()?.ok_or_else(incomplete)?;
-    if !kept_copies::is_kept_copy(&node.env, &node.options.data) {
+    let Some(position) = kept_copies::position_of(&node.env, &node.options.data) else {
         let (store, shown) = held_place::open_store(&node.env, &node.directory, &current)?;
         node.parts.write().passing = shown.map(Passing::held_at);
         return Ok(store);
-    }
-    let position = kept_copies::position_of(&node.env, &node.options.data).unwrap_or(Lsn::MAX);
+    };
     let (store, view) = node.directory.open_store_at(&current, position)?;
     show(node, &store, view);
     Ok(store)

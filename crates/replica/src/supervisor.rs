@@ -5,12 +5,13 @@
 //! | What happened | What goes |
 //! |---|---|
 //! | the link broke during a base backup, or that is damaged | the base backup |
-//! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
+//! | a file of the stream is damaged | the stream, once the store has all of it that can be read; that goes on answering |
 //! | the disk is full | nothing: the stream is opened again, as after a crash, and waits for room or for an abort |
 //! | no upstream goes back far enough | the stream; and the store, but only once a newer one is whole beside it; it [goes on answering](stopgap) |
-//! | the store is damaged, contradicts itself, or holds what a decoder of PostgreSQL has taken back | everything |
+//! | the store is damaged or contradicts itself, or nothing names it | nothing yet: all is [moved aside](crate::moved_aside) |
+//! | the store holds what a decoder of PostgreSQL has taken back | everything |
 //! | the primary is on another history | nothing: the replica stops answering, and waits for a person |
-//! | the disk fails | nothing: the node halts |
+//! | the disk fails, or the system refuses a file | nothing: the node halts |
 //!
 //! A store that may have commits which PostgreSQL has lost is [kept](crate::last_copy) before it goes.
 
@@ -111,7 +112,10 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
                     {
                         *node.outdated.lock() = Some(tip);
                     }
-                    node.directory.disown()?;
+                    match node.directory.current_store() {
+                        Ok(Some(_)) if is_overruled => node.directory.give_up()?,
+                        _ => node.directory.disown()?,
+                    }
                 }
                 format!("taking a new base backup after this error: {fault}")
             }
@@ -225,17 +229,26 @@ impl Attempt {
             };
         };
         let open = self.node.parts.read().store.clone();
+        let is_newly_opened = open.is_none();
         let (store, shown) = match open {
             Some(store) => (store, None),
             None => held_place::open_store(&self.node.env, directory, &current)?,
         };
         stopgap::remove_unused_stores(&self.node)?;
         *self.node.database.lock() = Some(current.database);
-        let stream = directory.open_stream(&current, &store)?;
-        stream.note_store(store.history(), store.tip().lsn);
-        if let Some(shown) = shown {
+        let opened = directory.open_stream(&current, &store);
+        let is_stream_lost = matches!(opened, Ok(None) | Err(Fault::Damaged { .. }));
+        if let Some(shown) = shown.filter(|_| opened.is_ok() || is_stream_lost) {
             self.node.parts.write().passing = Some(Passing::held_at(shown));
         }
+        // After a crash, the last commits are only in the stream, and the source may have lost them since.
+        if is_stream_lost && is_newly_opened {
+            self.node.parts.write().open(&store);
+            offline::apply_own_stream(&self.node, &store).await?;
+            store.flush()?;
+        }
+        let stream = opened?.map_or_else(|| directory.restart_stream(&current, &store), Ok)?;
+        stream.note_store(store.history(), store.tip().lsn);
         self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))
     }
@@ -244,6 +257,7 @@ impl Attempt {
         let node = self.node.clone();
         close_outdated_store(&node);
         node.source_history.forget_stream();
+        node.move_unnamed_store_aside()?;
         let (incoming, donor) = upstreams::request_base_backup(&node).await;
         let (database, point) = (incoming.database, incoming.manifest.point.clone());
         let (total_bytes, is_empty) = (incoming.manifest.total_bytes(), incoming.manifest.is_empty());
@@ -256,6 +270,7 @@ impl Attempt {
         Stream::destroy(&node.env, &node.directory.stream())?;
         let current = node.directory.next_store(database);
         if let Err(full) = node.env.room.check_fits(total_bytes) {
+            node.make_room_for(&incoming)?;
             // Each request costs the donor a flush, so the next waits for room.
             drop(incoming);
             node.parts.write().end_stopgap();
@@ -267,6 +282,7 @@ impl Attempt {
             tokio::time::timeout(TOO_LARGE_PAUSE, fitting).await.unwrap_or(Ok(()))?;
             return Err(full.into());
         }
+        node.directory.expect(&current)?;
         let stream = node.directory.create_stream(database, &point)?;
         self.follow(&stream, point.applied, Some(donor));
         let into = node.directory.store(&current);
@@ -285,7 +301,7 @@ impl Attempt {
             fault => fault.into(),
         })?;
         stream.note_store(store.history(), store.tip().lsn);
-        node.directory.adopt(&current)?;
+        node.directory.adopt()?;
         *node.outdated.lock() = None;
         node.staleness.forget_all_but_applied(&store);
         stopgap::hand_over(&node, &store);

@@ -199,7 +199,7 @@ impl Stream {
 
     pub(crate) fn spool_files(&self) -> Result<Vec<(Xid, String)>, Fault> {
         let dir = self.spools_dir();
-        let names = self.0.env.disk.list(&dir).map_err(Fault::disk(&dir))?;
+        let names = self.0.env.disk.list(&dir).map_err(Fault::needed(&dir))?;
         Ok(names.into_iter().filter_map(|name| Some((owner(&name)?, name))).collect())
     }
 }

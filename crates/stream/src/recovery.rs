@@ -4,7 +4,7 @@
 //! the commit log's tail.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use freshet_env::Env;
@@ -53,6 +53,35 @@ impl Stream {
         if !commits.chain([saved.received]).is_sorted() {
             return Err(Fault::damaged(&dir.join(FILE), 0)(Malformed("its commits are out of order")));
         }
+        let resume = saved.resume;
+        Ok(Some((Stream::recover(env, dir, options, saved)?, resume)))
+    }
+
+    /// Opens what a stream has after `at`, where its checkpoint is missing or of no use. The caller must know that the
+    /// directory's stream has gone on from there. Nothing then shows whether its commit log has lost its end.
+    pub fn open_after(
+        env: &Env,
+        dir: &Path,
+        options: StreamOptions,
+        database: DatabaseId,
+        at: &RecoveryPoint,
+    ) -> Result<Stream, Fault> {
+        let unfinished = |&(xid, origin): &(Xid, Progress)| Listed { xid, origin, synced: xid.0, committed: None };
+        let (spools, history) = (at.unfinished.iter().map(unfinished).collect(), at.history.clone());
+        let saved =
+            Checkpoint { database, received: at.applied, history, floor: at.applied, resume: at.applied, spools };
+        let spools_dir = dir.join("spools");
+        env.disk.list(dir).map_err(Fault::needed(dir))?;
+        env.disk.create_dir(&spools_dir).map_err(Fault::disk(&spools_dir))?;
+        Stream::recover(env, dir, options, saved)
+    }
+
+    /// The file that makes a directory a stream.
+    pub fn checkpoint_in(dir: &Path) -> PathBuf {
+        dir.join(FILE)
+    }
+
+    fn recover(env: &Env, dir: &Path, options: StreamOptions, saved: Checkpoint) -> Result<Stream, Fault> {
         let log = Log::open(env, &dir.join("commits"), options.log)?;
         let stream =
             Stream::assemble(env, dir, options, saved.database, log, SpoolTable::new(saved.received, saved.floor));
@@ -82,7 +111,7 @@ impl Stream {
         stream.drop_spools_ahead(saved.resume)?;
         // A power cut must not bring back half of a spool whose name is about to be used again.
         env.disk.sync_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;
-        Ok(Some((stream, saved.resume)))
+        Ok(stream)
     }
 
     /// For a restore, which has no upstream: takes in the chunks that were written but not yet synced.
@@ -110,13 +139,15 @@ impl Stream {
         let end = self.0.log.end();
         if let Some(mut reader) = self.read_commits(from)? {
             while let Next::Frame(frame) = reader.next(end)? {
-                self.enter(&frame.records()?, frame.end)?;
+                let records = frame.records()?;
+                // A store may stand within a frame.
+                self.enter(&records[records.partition_point(|located| located.end() <= from)..], frame.end)?;
             }
         }
         self.count(|totals| totals.commits = 0);
         match self.received() == end {
             true => Ok(()),
-            false => Err(Fault::Inconsistent(format!("the commit log does not hold its checkpoint at {from}"))),
+            false => Err(Fault::damaged(&self.0.dir.join("commits"), 0)(Malformed("it does not hold its checkpoint"))),
         }
     }
 }

@@ -59,7 +59,7 @@ pub async fn run(Args { from, data }: Args) -> anyhow::Result<()> {
 
     let as_of = contents.time.map(|time| format!(", as of about {}", clock_time(time))).unwrap_or_default();
     println!("Restored {whose} directory. It has every commit through {}{as_of}.", contents.position);
-    shortfall.iter().for_each(|why| println!("Its log goes further, but {why}."));
+    shortfall.iter().for_each(|why| println!("Its log goes further, or may have, but {why}."));
     let rows = contents.tables.into_iter().map(|(name, rows)| vec![name, rows.to_string()]);
     println!("\n{}", table(&["TABLE", "ROWS"], rows));
     println!(

@@ -1,4 +1,4 @@
-//! A data directory belongs to one process at a time, and to one role for good.
+//! A data directory belongs to one process at a time, and to one role and one user for good.
 //! It is closed to other users, and so is all that the process makes in it.
 //!
 //! The lock is the kernel's, so it goes with its process however that ends, and the kernel can say
@@ -6,7 +6,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ use freshet_net::status::Role;
 use freshet_stream::{Trouble, role_names};
 use rustix::fs::{FlockOperation, Mode, fcntl_lock};
 use rustix::io::Errno;
-use rustix::process::{FlockType, Pid, fcntl_getlk, umask};
+use rustix::process::{FlockType, Pid, fcntl_getlk, geteuid, umask};
 
 const LOCK: &str = "lock";
 const ROLE: &str = "role";
@@ -115,6 +115,13 @@ fn claim_as(data: &Path, role: &str) -> anyhow::Result<()> {
     once_there_is_room(data, || DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data))
         .with_context(unwritable)?;
 
+    // Root may write anywhere, and would leave files that the directory's own node cannot open.
+    if let Some(owner) = fs::metadata(data.join(ROLE)).ok().map(|role| role.uid()) {
+        ensure!(
+            owner == geteuid().as_raw(),
+            "{directory} belongs to another user; run this as that one, as with `sudo -u '#{owner}'`, or `chown -R` it"
+        );
+    }
     ensure!(
         !is_someone_elses(data).with_context(unwritable)?,
         "{directory} holds other directories, and no node has used it; give --data a directory that is new or empty"

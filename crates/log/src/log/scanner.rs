@@ -20,7 +20,7 @@ pub struct SegmentFile {
 
 impl SegmentFile {
     pub fn open(env: &Env, path: PathBuf) -> Result<SegmentFile, Fault> {
-        Ok(SegmentFile { file: env.disk.open(&path).map_err(Fault::disk(&path))?, path })
+        Ok(SegmentFile { file: env.disk.open(&path).map_err(Fault::needed(&path))?, path })
     }
 
     pub fn create(env: &Env, path: PathBuf) -> Result<SegmentFile, Fault> {

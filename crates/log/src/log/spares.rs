@@ -45,7 +45,7 @@ pub fn fill(spare: &SegmentFile, bytes: u64) -> Result<(), Fault> {
 }
 
 pub fn remove_all(env: &Env, dir: &Path) -> Result<(), Fault> {
-    let names = env.disk.list(dir).map_err(Fault::disk(dir))?;
+    let names = env.disk.list(dir).map_err(Fault::needed(dir))?;
     let mut paths = names.iter().filter(|name| name.ends_with(EXTENSION)).map(|name| dir.join(name));
     paths.try_for_each(|path| env.disk.remove(&path).map_err(Fault::disk(&path)))
 }

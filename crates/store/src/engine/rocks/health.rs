@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+use freshet_env::Disk;
 use freshet_types::Fault;
 use rust_rocksdb::event_listener::{DBBackgroundErrorReason, EventListener, FlushJobInfo, MutableStatus};
 use rust_rocksdb::{Error, ErrorKind};
@@ -48,13 +49,30 @@ impl Health {
         }
     }
 
-    /// The files that name the others have fields with no checksum, so damage takes many forms here.
-    pub fn fault_at_open(&self, error: Error) -> Fault {
-        match error.kind() {
-            _ if is_over_quota(&error) => self.full(),
-            ErrorKind::IOError if !error.as_ref().contains("No such file") => self.fault(error),
-            _ => self.damaged(error),
+    /// The files that name the others have fields with no checksum, so damage takes many forms here. An error of the
+    /// operating system is none. RocksDB wraps those in errors of any kind, and calls a file missing that it may not open.
+    pub fn fault_at_open(&self, disk: &dyn Disk, error: Error) -> Fault {
+        let is_the_systems = error.as_ref().contains("IO error") && !error.as_ref().contains("No such file");
+        if is_full(&error) || is_over_quota(&error) {
+            self.full()
+        } else if let Err(refused) = self.check_access(disk) {
+            refused
+        } else if is_the_systems {
+            Fault::Store(error.into_string())
+        } else {
+            self.damaged(error)
         }
+    }
+
+    /// Fails if the system refuses to open some file of the store.
+    fn check_access(&self, disk: &dyn Disk) -> Result<(), Fault> {
+        let unless_absent = |path: &Path, cause: io::Error| match cause.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::IsADirectory => Ok(()),
+            _ => Err(Fault::disk(path)(cause)),
+        };
+        let names = disk.list(&self.dir).or_else(|cause| unless_absent(&self.dir, cause).map(|()| Vec::new()))?;
+        let mut paths = names.iter().map(|name| self.dir.join(name));
+        paths.try_for_each(|path| disk.open(&path).map(drop).or_else(|cause| unless_absent(&path, cause)))
     }
 
     pub fn full(&self) -> Fault {

@@ -80,7 +80,7 @@ impl Rocks {
         let mut unlogged = WriteOptions::default();
         unlogged.disable_wal(true);
         unlogged.set_memtable_insert_hint_per_batch(true);
-        let db = Arc::new(DB::open(&options, setup.dir).map_err(|error| health.fault_at_open(error))?);
+        let db = Arc::new(DB::open(&options, setup.dir).map_err(|error| health.fault_at_open(&*env.disk, error))?);
         let rocks = Rocks {
             db,
             budget,
