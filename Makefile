@@ -119,7 +119,7 @@ differential: build
 
 ## Kills nodes of each release with jobs open, and upgrades them. It first builds each release from git, which
 ## takes as long as any first build, unless you have their binaries: make upgrade OLD_FRESHET=/usr/bin/freshet
-RELEASES := 1c593c10 154e4b65 794afb5a
+RELEASES := 1c593c10 154e4b65 794afb5a d86555c7
 OLD_FRESHET ?= $(RELEASES:%=target/releases/%/freshet)
 upgrade: build $(OLD_FRESHET)
 	@scripts/install-dependencies test

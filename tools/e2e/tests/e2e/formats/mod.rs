@@ -13,11 +13,11 @@ pub mod upgrade;
 use std::path::PathBuf;
 
 /// The versions that have been released. None ever leaves this list, and their samples never change.
-const RELEASED: &[u16] = &[7, 8, 9];
+const RELEASED: &[u16] = &[7, 8, 9, 10];
 
 /// The versions whose directories have samples. A version joins when it is about to be released. Until then the
 /// tests start nodes on directories that this build has just written.
-const SAMPLED: &[u16] = &[7, 8, 9];
+const SAMPLED: &[u16] = &[7, 8, 9, 10];
 
 fn samples(kind: &str, version: u16) -> PathBuf {
     format!("{}/tests/samples/{kind}-{version}", env!("CARGO_MANIFEST_DIR")).into()
