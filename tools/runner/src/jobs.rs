@@ -76,7 +76,7 @@ impl Job {
         let mut command = supervisor::command();
         match self {
             Job::Chore(line) => {
-                // Niced, since a node's threads for large jobs are, and compilers would outrank them.
+                // Without autogroups, compilers would outrank a node's threads for large jobs, which are niced too.
                 command.args(["nice", "-n", "19", "sh", "-c", line]).env("CARGO_BUILD_JOBS", slots.to_string());
             }
             Job::Test(Test { program, name, front_end }) => {

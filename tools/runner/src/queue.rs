@@ -1,7 +1,8 @@
 //! Starts jobs as slots come free, and reports each as it ends.
 //!
 //! The longest go first, so that the run ends with short ones and no core waits. The quiet tests go
-//! after all others. No job overtakes one that is waiting for slots.
+//! after all others. No job overtakes one that is waiting for slots. The last line of a run is `N passed, N failed`,
+//! and no other line of the runner's has that form.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -25,6 +26,8 @@ const MEMORY_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 /// Tests have deadlines of their own. This one names a test that hangs where it has none.
 const HANG: Duration = Duration::from_secs(30 * 60);
+const GIST_LINES: usize = 5;
+const GIST_LINE_CHARS: usize = 400;
 
 /// How results are judged and shown.
 pub struct Manner {
@@ -44,7 +47,8 @@ pub struct Queue {
     /// Invariant: `queued == waiting.len() + running.len() + passed + failed.len() + left_out.len()`.
     queued: usize,
     passed: usize,
-    failed: Vec<Job>,
+    /// Each with the lines of its output that say why.
+    failed: Vec<(Job, String)>,
     /// Each after what the machine lacks for it.
     left_out: Vec<(String, String)>,
     /// Tests that were spared their second run, since they name their front end.
@@ -106,7 +110,9 @@ impl Queue {
             }
             if reported.elapsed() >= PROGRESS_INTERVAL {
                 reported = Instant::now();
-                println!("{}, {} running, {} waiting", self.tally(began), self.running.len(), self.waiting.len());
+                let (passed, failed) = (self.passed, self.failed.len());
+                let (running, waiting) = (self.running.len(), self.waiting.len());
+                println!("{} ok {passed}, not ok {failed}, running {running}, waiting {waiting}", clock(began));
             }
             // Other runs have this long to take the slots that have just been freed.
             thread::sleep(POLL);
@@ -116,22 +122,20 @@ impl Queue {
         assert_eq!(ended, self.queued, "every job that was listed has run");
         self.left_out.sort();
         self.left_out.iter().for_each(|(lacking, test)| println!("left out, for want of {lacking}: {test}"));
-        println!("{}, in {:.1} core-minutes", self.tally(began), self.processor_seconds / 60.0);
+        println!("{} {:.1} core-minutes", clock(began), self.processor_seconds / 60.0);
         if self.spared > 0 {
             println!(
                 "{} tests behind PostgreSQL ran once, since the default front end is nothing to them",
                 self.spared
             );
         }
-        self.failed.iter().for_each(|job| println!("  failed: {job}"));
+        // Whoever keeps only the end of the output still has each failure's reason.
+        self.failed.iter().for_each(|(job, reason)| print!("  failed: {job}\n{reason}"));
+        if !self.left_out.is_empty() {
+            println!("{} left out", self.left_out.len());
+        }
+        println!("{} passed, {} failed", self.passed, self.failed.len());
         Ok(self.failed.is_empty())
-    }
-
-    fn tally(&self, began: Instant) -> String {
-        let seconds = began.elapsed().as_secs();
-        let left_out =
-            if self.left_out.is_empty() { String::new() } else { format!(", {} left out", self.left_out.len()) };
-        format!("[{}:{:02}] {} passed, {} failed{left_out}", seconds / 60, seconds % 60, self.passed, self.failed.len())
     }
 
     fn weight(&self, job: &Job) -> Weight {
@@ -208,7 +212,7 @@ impl Queue {
         if !has_passed {
             let reason = if end.status.success() { "it did not run".into() } else { end.status.to_string() };
             println!("FAILED {job} after {seconds:.1} s, {reason}\n{}", indented(&output));
-            self.failed.push(job);
+            self.failed.push((job, indented(&gist(&output))));
             return Ok(());
         }
         if self.manner.shows_output || matches!(job, Job::Chore(_)) {
@@ -217,6 +221,21 @@ impl Queue {
         self.passed += 1;
         Ok(())
     }
+}
+
+fn clock(began: Instant) -> String {
+    let seconds = began.elapsed().as_secs();
+    format!("[{}:{:02}]", seconds / 60, seconds % 60)
+}
+
+/// The start of a failed job's first panic or compiler's error, or else the end of its output.
+fn gist(output: &str) -> String {
+    let lines = Vec::from_iter(output.lines().filter(|line| !line.is_empty()));
+    let is_panic = |line: &&str| line.starts_with("thread '") && line.contains(" panicked at ");
+    let start = lines.iter().position(is_panic).or_else(|| lines.iter().position(|line| line.starts_with("error")));
+    let from = start.unwrap_or(lines.len().saturating_sub(GIST_LINES));
+    let shortened = |line: &&str| line.chars().take(GIST_LINE_CHARS).chain(['\n']).collect::<String>();
+    lines[from..].iter().take(GIST_LINES).map(shortened).collect()
 }
 
 /// Only the runner's own lines start at the margin, so that they can be searched for.

@@ -12,7 +12,7 @@ use std::{fs, io, thread};
 
 use anyhow::{Context, Result};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, setsid, wait};
 
 use crate::processes::Processes;
 
@@ -23,14 +23,17 @@ const TICKS_A_SECOND: f64 = 100.0;
 pub fn command() -> Command {
     // This path holds even if a build replaces the runner meanwhile.
     let mut command = Command::new("/proc/self/exe");
-    // In a group of its own, it outlives a Ctrl-C for long enough to clean up.
-    command.arg0("freshet-runner").args(["supervise", "--"]).process_group(0);
+    command.arg0("freshet-runner").args(["supervise", "--"]);
     command.stdin(Stdio::piped()).stdout(Stdio::piped());
     command
 }
 
 /// The supervisor's whole life.
 pub fn supervise(command: &[OsString]) -> Result<ExitCode> {
+    // Linux's autogroups share the processors equally among sessions, and each of PostgreSQL's processes has its own.
+    // In the runner's session, all nodes of all tests would together get the share of one backend.
+    // A session of its own also lets the supervisor outlive a Ctrl-C for long enough to clean up.
+    setsid()?;
     set_child_subreaper(Some(getpid()))?;
     let test = Command::new(&command[0]).args(&command[1..]).stdin(Stdio::null()).stdout(io::stderr()).spawn();
     let test = Pid::from_child(&test.with_context(|| format!("starting {}", command[0].display()))?);

@@ -1,5 +1,6 @@
 //! The real runner, on test programs that are shell scripts.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -78,6 +79,24 @@ fn a_failure_is_shown_and_not_retried_and_the_others_still_run() {
 }
 
 #[test]
+fn a_run_ends_with_each_failures_reason_and_then_its_counts_alone() {
+    let panics = "echo \"thread 'bad' panicked at a.rs:1:\"; echo the reason; seq 100; exit 101";
+    let (_, printed) = Package::with(&[("bad", panics), ("good", PASS)]).run(&[]);
+    assert!(printed.ends_with("\n1 passed, 1 failed\n") && printed.matches("1 passed").count() == 1, "{printed}");
+    let summary = printed.split_once("\n  failed: ").unwrap().1;
+    assert!(summary.contains("    the reason\n") && !summary.contains("100"), "{printed}");
+}
+
+#[test]
+fn each_test_has_a_session_of_its_own() {
+    let script = format!("cut -d' ' -f6 /proc/self/stat >>sessions; {PASS}");
+    let package = Package::with(&[("first", &script), ("second", &script)]);
+    assert!(package.run(&[]).0);
+    let sessions = package.read("sessions");
+    assert_eq!(BTreeSet::from_iter(sessions.lines()).len(), 2, "{sessions}");
+}
+
+#[test]
 fn a_test_that_exits_without_a_result_or_is_killed_has_failed() {
     let package = Package::with(&[("silent", "exit 0"), ("killed", &format!("{PASS}; kill -9 $$"))]);
     let (has_passed, printed) = package.run(&[]);
@@ -109,7 +128,7 @@ fn a_test_that_lacks_a_program_fails_unless_it_may_be_left_out() {
         Package::with(&[("browser", &format!("printf chromium >\"$MACHINE_LACKS\"; {PASS}")), ("good", PASS)]);
     assert!(!package.run(&[]).0);
     let (has_passed, printed) = package.run(&["--may-leave-out"]);
-    assert!(has_passed && printed.contains("1 passed, 0 failed, 1 left out"), "{printed}");
+    assert!(has_passed && printed.ends_with("\n1 left out\n1 passed, 0 failed\n"), "{printed}");
     assert!(printed.contains("left out, for want of chromium: ") && printed.contains("/e2e browser"), "{printed}");
 }
 

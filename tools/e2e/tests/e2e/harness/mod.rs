@@ -5,6 +5,7 @@
 
 mod budget;
 mod chain;
+mod failure_logs;
 mod front_end;
 mod group;
 pub mod link;

@@ -9,9 +9,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, kill_pro
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
-use super::{Ports, binary, connect, freshet_at, wait_for, without_settings};
-
-const LOG_LINES_SHOWN: usize = 60;
+use super::{Ports, binary, connect, failure_logs, freshet_at, wait_for, without_settings};
 
 pub struct Node {
     pub role: Role,
@@ -241,10 +239,7 @@ impl Drop for Node {
     fn drop(&mut self) {
         self.kill();
         if std::thread::panicking() {
-            let log = self.log();
-            let lines: Vec<&str> = log.lines().collect();
-            let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
-            eprintln!("---- log of the {} at {} ----\n{last}", self.role, self.http_address);
+            failure_logs::show(&format!("{} at {}", self.role, self.http_address), &self.log());
         } else if self.role == Role::Decoder {
             // The copy that follows would hide the bug from the test.
             assert_eq!(self.log().lines().find(|line| line.contains("was not sent as the WAL has it")), None);

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tokio_postgres::Client;
 
 use super::needs::{fetched, lacks};
-use super::{DEADLINE, Ports, connect, output_of, sql, wait_for};
+use super::{DEADLINE, Ports, connect, failure_logs, output_of, sql, wait_for};
 
 const SETTINGS: [&str; 7] = [
     "listen_addresses=127.0.0.1",
@@ -303,6 +303,10 @@ impl Postgres {
 impl Drop for Postgres {
     fn drop(&mut self) {
         self.crash();
+        if std::thread::panicking() {
+            let log = fs::read(self.directory.path().join("stderr")).unwrap_or_default();
+            failure_logs::show(&format!("PostgreSQL at {}", self.address), &String::from_utf8_lossy(&log));
+        }
     }
 }
 
