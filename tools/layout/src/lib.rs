@@ -8,6 +8,7 @@ mod imports;
 mod indexes;
 mod journal;
 mod layers;
+mod releases;
 
 use std::path::{Path, PathBuf};
 

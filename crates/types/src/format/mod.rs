@@ -28,12 +28,12 @@ pub use v7::catalog_patch_base;
 
 /// The version of a data directory as a whole, which makes an older build refuse it.
 /// CONTRIBUTING.md says when and how to raise it.
-pub const DISK_VERSION: u16 = 10;
+pub const DISK_VERSION: u16 = 11;
 /// The versions of the directories that this build opens.
 pub const DISK_VERSIONS_READ: RangeInclusive<u16> = v7::VERSION as u16..=DISK_VERSION;
 /// The version of all that nodes say to each other. Nodes of different versions refuse each other.
 /// A base backup carries files, so this rises with [`DISK_VERSION`].
-pub const WIRE_VERSION: u16 = 10;
+pub const WIRE_VERSION: u16 = 11;
 
 /// A zero as a varint of two bytes. Every value of format 7 begins with a varint in its shortest
 /// form or with a byte below 2, so none begins like this.
