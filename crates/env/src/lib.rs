@@ -8,6 +8,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod acceptor;
+mod callers;
 mod disk;
 mod moment;
 mod network;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use acceptor::{Acceptor, HandshakeQueue};
+pub use callers::Callers;
 pub use disk::{Disk, File, Space, directory_of};
 use freshet_types::Timestamp;
 pub use moment::Moment;
@@ -42,6 +44,8 @@ pub struct Env {
     pub clock: Arc<dyn Clock>,
     pub random: Arc<dyn Random>,
     pub room: Room,
+    /// Whose connections the SQL and peer ports take.
+    pub callers: Callers,
     /// Tells this process from any other that the same address may lead to. The simulator has no need of one.
     pub process_id: u64,
 }

@@ -77,7 +77,7 @@ pub struct SqlOptions {
     /// `None` on a node that keeps no indexes.
     pub indexes: Option<Arc<Indexes>>,
     pub limits: Limits,
-    /// Without them there is no TLS, and anyone may log in and write.
+    /// Without them there is no TLS, and any of [`Env::callers`] may log in and write.
     pub logins: Option<Logins>,
 }
 
@@ -152,21 +152,30 @@ impl Server {
     async fn accept(self: Arc<Self>, listener: Box<dyn Listener>, revocations: Task) -> Result<(), Fault> {
         let acceptor = Acceptor::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS, HANDSHAKES);
         let mut connections = Connections { server: self.clone(), acceptor, revocations: Some(revocations) };
-        let greet = |socket, peer| {
-            AssertUnwindSafe(self.clone().greet(socket, peer)).catch_unwind().map(|outcome| outcome.ok().flatten())
+        let port = listener.address();
+        let greet = |socket, peer: String| {
+            let admitted = self.env.callers.admit(&port, &peer);
+            AssertUnwindSafe(self.clone().greet(socket, peer, admitted))
+                .catch_unwind()
+                .map(|outcome| outcome.ok().flatten())
         };
         connections.acceptor.receive(listener, greet).await
     }
 
-    /// Returns the session of a client that has shown who it is.
-    async fn greet(self: Arc<Self>, socket: Connection, peer: String) -> Option<impl Future<Output = ()>> {
+    /// Returns the session of a client that has shown who it is. `admitted` is the verdict on its socket's owner.
+    async fn greet(
+        self: Arc<Self>,
+        socket: Connection,
+        peer: String,
+        admitted: Result<(), String>,
+    ) -> Option<impl Future<Output = ()>> {
         let deadline = Instant::now() + self.limits.login_timeout;
         let (socket, identity) = match &self.logins {
             None => (socket, None),
             Some(logins) => timeout_at(deadline, authentication::encrypt(socket, logins)).await.ok()?.ok()?,
         };
         let mut client = Client::new(socket, self.memory.clone(), self.backlogs.clone(), self.limits.send_timeout);
-        let identified = timeout_at(deadline, login::identify(&mut client, &self, identity)).await;
+        let identified = timeout_at(deadline, login::identify(&mut client, &self, identity, admitted)).await;
         match identified.unwrap_or_else(|_| Err(login::timed_out())) {
             Ok(Some(login)) => Some(async move {
                 let outcome = self.run_session(&mut client, login, &peer).await;

@@ -1,5 +1,6 @@
 //! The start of a connection. A node with credentials asks for [proof](super::authentication) of who the client is.
-//! One without declines encryption, and lets any user in. Behind PostgreSQL the login is then [bound](super::binding) to the source.
+//! One without declines encryption, and takes any name from [the callers](freshet_env::Callers) that it admits.
+//! Behind PostgreSQL the login is then [bound](super::binding) to the source.
 
 use std::sync::Arc;
 
@@ -34,8 +35,18 @@ pub struct Login {
 }
 
 /// `None` if the connection was made only to cancel another's statement. An encrypted one has an `identity`.
-pub async fn identify(client: &mut Client, server: &Server, identity: Option<SqlIdentity>) -> SqlResult<Option<Login>> {
+pub async fn identify(
+    client: &mut Client,
+    server: &Server,
+    identity: Option<SqlIdentity>,
+    admitted: Result<(), String>,
+) -> SqlResult<Option<Login>> {
     let Some(startup) = open(client, server).await? else { return Ok(None) };
+    // A cancel needs only its secret, since its sender may have closed the socket by now.
+    if let Err(why) = admitted {
+        tracing::info!("a login was refused: {why}");
+        return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, why));
+    }
     negotiate_version(client, &startup)?;
     let user = authenticate(client, server, &startup, identity).await?;
     // libpq goes on to its next host only if it is refused before it hears that it is authenticated.

@@ -18,7 +18,7 @@ use super::drive::Drive;
 use super::fabric::Crash;
 use super::files::Node;
 use super::{Commons, DiskImage};
-use crate::{Clock, Env, Random, Room};
+use crate::{Callers, Clock, Env, Random, Room};
 
 /// What every wall clock shows when the world begins: the start of 2030.
 const FIRST_MICROS: u64 = 1_893_456_000_000_000;
@@ -72,6 +72,7 @@ impl Machine {
             clock: life.clone(),
             random: life,
             room: Room::default(),
+            callers: Callers::Anyone,
             process_id: 0,
         }
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use threads::lower_priority;
 
-use crate::{Env, Random, Room};
+use crate::{Callers, Env, Random, Room};
 
 impl Env {
     /// Call this from a thread of normal priority: tasks start at its priority.
@@ -25,6 +25,7 @@ impl Env {
             clock: Arc::new(clock::WallClock),
             random: Arc::new(Entropy),
             room: Room::default(),
+            callers: Callers::Anyone,
             process_id: Entropy.next_u64(),
         }
     }

@@ -15,7 +15,7 @@ pub struct PassedOn {
     #[arg(long, value_name = "DIR")]
     pub credentials: Option<PathBuf>,
 
-    /// Every node's --insecure, which a cluster needs to do without the credentials that it has had
+    /// Every node's --insecure, which admits this machine's other users, and lets a cluster do without the credentials that it has had
     #[arg(long)]
     pub insecure: bool,
 

@@ -40,7 +40,7 @@ pub struct NodeArgs {
     #[command(flatten)]
     pub credentials: CredentialArgs,
 
-    /// Do without credentials beyond loopback, or after having had them, so that anyone who can connect may do anything
+    /// Do without credentials for other users of this machine, beyond loopback, or after having had them, so that anyone who can connect may do anything
     #[arg(long)]
     pub insecure: bool,
 

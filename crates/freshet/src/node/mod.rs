@@ -18,7 +18,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 pub use args::{NodeArgs, at_least, peer_address};
 use bytesize::ByteSize;
-use freshet_env::{Env, Listener, Network, Task};
+use freshet_env::{Callers, Env, Listener, Network, Task};
 use freshet_monitor::{Identity, Monitor, http};
 use freshet_net::credentials::Credentials;
 use freshet_net::status::{NodeStatus, Role};
@@ -66,6 +66,7 @@ impl<R: Send + Sync + 'static> Node<R> {
         let env = Env::system().with_reserve(&args.data, args.reserve.map(|size| size.as_u64()))?;
         directory::raise_version(&env, &args.data)?;
         let (plain, loopback_only) = (env.network.clone(), credentials.is_none() && !args.insecure);
+        let env = Env { callers: if loopback_only { Callers::OwnUser } else { Callers::Anyone }, ..env };
         let env = credentials.iter().try_fold(env, |env, credentials| credentials.secure(env))?;
         let identity = Identity {
             name: args.name.clone(),
@@ -81,6 +82,7 @@ impl<R: Send + Sync + 'static> Node<R> {
             let lockout = credentials.as_ref().map(Credentials::lockout);
             move || {
                 let status = running.read().as_ref().map_or_else(&idle, status);
+                let status = NodeStatus { pid: Some(std::process::id()), ..status };
                 match lockout.as_ref().and_then(|lockout| lockout()) {
                     Some(why) => {
                         NodeStatus { ready: false, cause: Some(why), advice: None, is_pacing: false, ..status }

@@ -44,10 +44,16 @@ pub async fn refer(service: &Option<Arc<dyn Service>>, request: Request, link: &
 
 pub fn serve(env: &Env, listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
     let (mut peers, bundles) = (Acceptor::new(env, "peer", CONNECTIONS_MAX, HANDSHAKES), Arc::new(Bundles::default()));
-    let process_id = env.process_id;
+    let (process_id, callers, port) = (env.process_id, env.callers, listener.address());
     let greet = move |connection, address: String| {
         let (service, bundles, mut link) = (service.clone(), bundles.clone(), Link::new(connection));
+        let admitted = callers.admit(&port, &address);
         async move {
+            if let Err(why) = admitted {
+                // The deadline also bounds a caller that goes on sending.
+                _ = timeout(HELLO_TIMEOUT, refuse(link, &address, Broken::Peer(why))).await;
+                return None;
+            }
             match timeout(HELLO_TIMEOUT, first_message(&mut link, process_id)).await.ok()? {
                 Ok(hello) => return Some(attend(service, bundles, link, address, hello)),
                 Err(broken) => refuse(link, &address, broken).await,

@@ -6,6 +6,7 @@ mod commands;
 mod files;
 mod floods;
 mod listed_views;
+mod local_users;
 mod logins;
 mod nodes;
 

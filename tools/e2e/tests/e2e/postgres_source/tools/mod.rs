@@ -73,7 +73,7 @@ async fn psql_and_drivers_describe_a_replica_as_they_describe_its_source() {
 
 #[tokio::test]
 async fn a_dump_of_a_replica_restores_and_postgres_fdw_reads_it() {
-    let ((trio, urls), other) = tokio::join!(shop(), Postgres::start());
+    let ((mut trio, urls), other) = tokio::join!(shop(), Postgres::start());
     let pg_dump = |url: &str, flags: &[&str]| {
         let mut pg_dump = Command::new("pg_dump");
         pg_dump.args([url, "--no-subscriptions", "--no-publications"]).args(flags);
@@ -106,6 +106,9 @@ async fn a_dump_of_a_replica_restores_and_postgres_fdw_reads_it() {
         assert_eq!(sql(&restored, &query).await, trio.run(&query).await, "{table}");
     }
 
+    // Under root, the other server runs as another user than the replica.
+    trio.replica.flags.push("--insecure".into());
+    trio.replica.restart().await;
     let port = trio.replica.sql_address.rsplit_once(':').unwrap().1;
     let import = format!(
         "CREATE EXTENSION postgres_fdw; CREATE SCHEMA far;
