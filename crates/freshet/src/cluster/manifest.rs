@@ -4,9 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use freshet_monitor::overview::Overview;
+use freshet_monitor::overview::{Observation, Overview};
 use freshet_net::status::Role;
 use serde::{Deserialize, Serialize};
+
+use crate::node::directory;
 
 const FILE: &str = "cluster.json";
 
@@ -42,6 +44,23 @@ impl LocalNode {
     pub fn log(&self) -> PathBuf {
         self.data.with_extension("log")
     }
+
+    /// Asks the node for its status.
+    pub fn observe(&self) -> Observation {
+        self.vet(Observation::fetch(&self.name, &self.http))
+    }
+
+    /// Another cluster may have the same ports, so an answer counts only from the process that holds this node's lock.
+    fn vet(&self, observed: Observation) -> Observation {
+        let Some(status) = &observed.status else { return observed };
+        let holder = directory::holder(&self.data).map(|pid| pid.as_raw_pid().unsigned_abs());
+        // A release before 0.2.0 gives no id, and may still be running after its package was upgraded.
+        if holder.is_some_and(|holder| status.pid.is_none_or(|pid| pid == holder)) {
+            return observed;
+        }
+        let error = format!("a node of another directory answers at {}; this one is not running there", self.http);
+        Observation { status: None, open_count: 0, error: Some(error), ..observed }
+    }
 }
 
 impl Manifest {
@@ -68,7 +87,9 @@ impl Manifest {
         self.nodes.iter().filter(|node| node.role == Role::Primary)
     }
 
+    /// Asks all nodes at once, and lists them in their order here.
     pub fn overview(&self) -> Overview {
-        Overview::fetch(self.nodes.iter().map(|node| (node.name.as_str(), node.http.as_str())))
+        let asked = Overview::fetch(self.nodes.iter().map(|node| (node.name.as_str(), node.http.as_str())));
+        Overview { nodes: self.nodes.iter().zip(asked.nodes).map(|(node, observed)| node.vet(observed)).collect() }
     }
 }

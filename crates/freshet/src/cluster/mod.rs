@@ -82,15 +82,23 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Waits until every node answers. A base backup can take any time, so there is no deadline; a slow
-    /// node's reason is printed instead.
+    /// Waits until every node has got its HTTP port.
+    pub async fn listening(&mut self) -> anyhow::Result<()> {
+        self.until_all(|observed| observed.status.is_some()).await
+    }
+
+    /// Waits until every node is ready.
     pub async fn ready(&mut self) -> anyhow::Result<()> {
+        self.until_all(Observation::is_ready).await
+    }
+
+    /// A base backup can take any time, so there is no deadline; a slow node's reason is printed instead.
+    async fn until_all(&mut self, condition: fn(&Observation) -> bool) -> anyhow::Result<()> {
         let mut noticed = Instant::now();
         let mut answered = 0;
         while let Some(node) = self.manifest.nodes.get(answered) {
-            // Without its lock, the answer could be from another cluster on the same ports.
-            let observed = Observation::fetch(&node.name, &node.http);
-            if observed.is_ready() && directory::holder(&node.data).is_some() {
+            let observed = node.observe();
+            if condition(&observed) {
                 answered += 1;
                 continue;
             }

@@ -87,9 +87,14 @@ async fn up(args: UpArgs) -> anyhow::Result<()> {
     let mut signals = StopSignals::catch()?.and_hangup()?;
     let source = args.layout.source.as_ref().map(|url| args.postgres.config(url));
     let mut cluster = Cluster::start(&args.dir, &args.layout, source.as_deref())?;
-    cluster::remember(&args.dir);
+    let start = async {
+        // A cluster that fails for its ports must not become the default of `status` and `verify`.
+        cluster.listening().await?;
+        cluster::remember(&args.dir);
+        cluster.ready().await
+    };
     tokio::select! {
-        ready = cluster.ready() => ready?,
+        ready = start => ready?,
         () = signals.received() => anyhow::bail!("interrupted before every node answered"),
     }
 

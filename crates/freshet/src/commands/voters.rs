@@ -7,6 +7,7 @@ use anyhow::Context;
 use freshet_consensus::admin;
 use freshet_monitor::quorum::Quorum;
 use freshet_monitor::text::table;
+use freshet_net::status::Role;
 use freshet_net::status::{GroupStatus, VoterState, VoterStatus};
 use tokio::net::lookup_host;
 
@@ -107,9 +108,15 @@ impl GroupArgs {
             return Ok((self.voters.clone(), self.credentials.dir.clone()));
         }
         let unknown = "no cluster has been started here; give --voters, or --dir";
-        let manifest = Manifest::read(&self.dir.clone().or_else(cluster::last_started).context(unknown)?)?;
-        let voters: Vec<_> = manifest.voters().map(|voter| voter.peer.clone()).collect();
-        anyhow::ensure!(!voters.is_empty(), "that cluster follows PostgreSQL, and has no voters; give --voters");
+        let mut manifest = Manifest::read(&self.dir.clone().or_else(cluster::last_started).context(unknown)?)?;
+        manifest.nodes.retain(|node| node.role == Role::Primary);
+        anyhow::ensure!(
+            !manifest.nodes.is_empty(),
+            "that cluster follows PostgreSQL, and has no voters; give --voters"
+        );
+        let running = manifest.nodes.iter().zip(manifest.overview().nodes).filter(|(_, seen)| seen.status.is_some());
+        let voters = Vec::from_iter(running.map(|(voter, _)| voter.peer.clone()));
+        anyhow::ensure!(!voters.is_empty(), "no voter of that cluster answers; start them, or give --voters");
         Ok((voters, self.credentials.dir.clone().or(manifest.credentials)))
     }
 }

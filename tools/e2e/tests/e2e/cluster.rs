@@ -212,3 +212,23 @@ async fn a_paused_or_wiped_replica_catches_up() {
     replica.restart().await;
     assert_eq!(sql(&replica.connect().await, "SELECT id FROM orders").await, ["1"]);
 }
+
+#[test]
+fn commands_for_a_stopped_cluster_do_not_reach_another_on_its_ports() {
+    let site = Site::new();
+    let up = |dir| site.freshet(&format!("cluster up --dir {dir} --port {} --replicas 1 --detach", site.ports.port(0)));
+    output_of(&mut up("stopped"));
+    output_of(&mut site.freshet("cluster down --dir stopped"));
+    output_of(&mut up("c"));
+
+    for (command, complaint) in [
+        ("verify", "no primary answers"),
+        ("status", "no node answers"),
+        ("source recopy orders", "no active decoder answers"),
+        ("voters list", "no voter of that cluster answers"),
+    ] {
+        assert_mentions(&error_of(&mut site.freshet(&format!("{command} --dir stopped"))), &[complaint]);
+    }
+    assert_mentions(&error_of(&mut up("stopped")), &["is in use"]);
+    assert_mentions(&output_of(&mut site.freshet("verify")), &["agrees"]);
+}
