@@ -90,8 +90,8 @@ impl Touched {
             (Some(Row::PgConstraint(old)), Some(Row::PgConstraint(new))) if old.convalidated && !new.convalidated => {
                 Some(old.conrelid)
             }
-            // An index forbids the rows for which its expressions or its predicate fail.
-            (Some(Row::PgIndex(old)), new) if old.indisunique || old.indpred.0 || old.indkey.contains(&0) => {
+            // Any index forbids some rows: a plain B-tree those whose entry takes over a third of a page.
+            (Some(Row::PgIndex(old)), new) => {
                 let is_kept_up = matches!(new, Some(Row::PgIndex(new)) if new.indisready || !old.indisready);
                 (!is_kept_up).then_some(old.indrelid)
             }

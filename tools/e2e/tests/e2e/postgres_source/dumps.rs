@@ -198,7 +198,7 @@ async fn no_snapshot_has_a_row_beside_a_domain_an_enum_or_an_index_that_forbade_
     let trio = Trio::start(
         "CREATE DOMAIN amount int NOT NULL CONSTRAINT positive CHECK (VALUE > 0); CREATE TYPE digit AS ENUM ('1');
          CREATE TABLE t (id serial PRIMARY KEY, v amount DEFAULT 1, n text DEFAULT '1' CHECK (n::digit IS NOT NULL));
-         CREATE INDEX as_number ON t ((n::int))",
+         CREATE INDEX as_number ON t ((n::int)); CREATE INDEX plain ON t (n)",
     )
     .await;
     let replica = trio.catch_up(&trio.replica).await;
@@ -206,6 +206,7 @@ async fn no_snapshot_has_a_row_beside_a_domain_an_enum_or_an_index_that_forbade_
         ("ALTER DOMAIN amount DROP CONSTRAINT positive", "count(*) > 0 FROM pg_constraint WHERE conname = 'positive'"),
         ("ALTER DOMAIN amount DROP NOT NULL", "typnotnull FROM pg_type WHERE typname = 'amount'"),
         ("DROP INDEX CONCURRENTLY as_number", "count(*) > 0 FROM pg_class WHERE relname = 'as_number'"),
+        ("DROP INDEX plain", "count(*) > 0 FROM pg_class WHERE relname = 'plain'"),
         ("ALTER TYPE digit ADD VALUE '2'", "count(*) = 1 FROM pg_enum"),
     ] {
         assert_eq!(sql(&replica, &format!("SELECT {rule}")).await, ["t"]);
