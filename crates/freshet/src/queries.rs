@@ -1,6 +1,10 @@
 //! `freshet source check --queries`: which of an application's queries a replica would refuse.
 //!
 //! Each is prepared on the source, which gives its parameters their types, and then on the replica. None is run.
+//!
+//! Invariant: nothing outlasts a transaction on the source. The URL is often the application's, and may lead through a
+//! pooler that gives the same session to the application next. So settings are local, statements are unnamed, and the one
+//! that is prepared by name is deallocated within its transaction.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,8 +19,14 @@ use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::{Kind, Type};
 
 /// To prepare a statement locks its tables, and so waits for a migration.
-const SOURCE_SETTINGS: &str = "SET default_transaction_read_only = on; SET lock_timeout = '2s'";
+const BEGIN: &str = "BEGIN READ ONLY; SET LOCAL lock_timeout = '2s'";
+/// The driver's own way to prepare leaves statements behind, with which it looks up the database's types.
+const PREPARE: &str = "PREPARE freshet_check AS";
+const PARAMETER_TYPES: &str =
+    "SELECT parameter_types::pg_catalog.oid[] FROM pg_catalog.pg_prepared_statements WHERE name = 'freshet_check'";
+const DEALLOCATE: &str = "DEALLOCATE freshet_check";
 const QUERY_WORDS: [&str; 4] = ["select", "with", "values", "table"];
+const SENDING_COMMANDS: [&str; 7] = ["g", "gx", "gset", "gexec", "gdesc", "watch", "crosstabview"];
 /// What `pg_stat_statements` shows for another role's text.
 const HIDDEN: &str = "<insufficient privilege>";
 const SHOWN_CHARS_MAX: usize = 200;
@@ -47,8 +57,7 @@ pub struct Report {
 pub async fn check(source: &Server, replica: &Server, origin: Origin<'_>) -> anyhow::Result<Report> {
     let (on_source, _) = source.connect().await.with_context(|| format!("cannot connect to {source}"))?;
     let (on_replica, _) = replica.connect().await.with_context(|| format!("cannot connect to {replica}"))?;
-    on_source.batch_execute(SOURCE_SETTINGS).await?;
-    let version: String = on_replica.query_one("SELECT pg_catalog.version()", &[]).await?.try_get(0)?;
+    let version: String = on_replica.query_typed_one("SELECT pg_catalog.version()", &[]).await?.try_get(0)?;
     anyhow::ensure!(
         version.contains("Freshet"),
         "{replica} is not a replica of Freshet's; give --replica the URL of one"
@@ -67,7 +76,7 @@ pub async fn check(source: &Server, replica: &Server, origin: Origin<'_>) -> any
 
 /// The first of each shape stands for the rest.
 fn in_file(path: &Path) -> anyhow::Result<Vec<Statement>> {
-    let (script, mut shapes) = (std::fs::read_to_string(path)?, BTreeMap::new());
+    let (script, mut shapes) = (as_psql_sends(&std::fs::read_to_string(path)?), BTreeMap::new());
     for text in freshet_syntax::statements(&script) {
         let text = text.map_err(|error| anyhow!("{error}"))?;
         shapes.entry(Shape::of(text).id).or_insert_with(|| Statement { text: text.to_owned(), calls: 0 }).calls += 1;
@@ -75,10 +84,28 @@ fn in_file(path: &Path) -> anyhow::Result<Vec<Statement>> {
     Ok(shapes.into_values().collect())
 }
 
+/// A script without its byte-order mark and psql's own commands. Each of those takes the rest of its line, and one that
+/// sends the query so far, such as `\g` or `\gset`, stands for a semicolon.
+fn as_psql_sends(script: &str) -> String {
+    let (mut rest, mut sent) = (script.strip_prefix('\u{feff}').unwrap_or(script), String::new());
+    while let Some(lexeme) = freshet_syntax::lexemes(rest).next() {
+        rest = &rest[lexeme.len()..];
+        if lexeme != "\\" {
+            sent += lexeme;
+        } else if !rest.starts_with([';', ':']) {
+            let command;
+            (command, rest) = rest.split_at(rest.find('\n').unwrap_or(rest.len()));
+            let name = command.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default();
+            sent += if SENDING_COMMANDS.contains(&name) { ";" } else { " " };
+        }
+    }
+    sent
+}
+
 async fn recorded(source: &Client, roles: &[String]) -> anyhow::Result<Vec<Statement>> {
     let schema =
         "SELECT extnamespace::regnamespace::text FROM pg_catalog.pg_extension WHERE extname = 'pg_stat_statements'";
-    let schema = source.query_opt(schema, &[]).await?;
+    let schema = source.query_typed_opt(schema, &[]).await?;
     let schema =
         schema.context("the database lacks pg_stat_statements; create that extension, or give --queries a file")?;
     // Old versions of the extension have no `toplevel`.
@@ -90,7 +117,8 @@ async fn recorded(source: &Client, roles: &[String]) -> anyhow::Result<Vec<State
          GROUP BY query, CASE query WHEN $2 THEN random() END ORDER BY query",
         schema.try_get::<_, &str>(0)?
     );
-    let rows = source.query(&query, &[&roles, &HIDDEN]).await.context("cannot read pg_stat_statements")?;
+    let rows = source.query_typed(&query, &[(&roles, Type::TEXT_ARRAY), (&HIDDEN, Type::TEXT)]).await;
+    let rows = rows.context("cannot read pg_stat_statements")?;
     let statement = |row: &tokio_postgres::Row| {
         Ok(Statement { text: with_typed_constants(row.try_get(0)?), calls: row.try_get::<_, i64>(1)?.unsigned_abs() })
     };
@@ -143,8 +171,24 @@ fn writes(text: &str) -> bool {
 }
 
 /// Drivers leave a type of the database's own to be inferred, which the oid 0 asks for.
-fn declared(ty: &Type) -> Type {
-    Type::from_oid(ty.oid()).unwrap_or_else(|| Type::new(String::new(), 0, Kind::Simple, String::new()))
+fn declared(oid: u32) -> Type {
+    Type::from_oid(oid).unwrap_or_else(|| Type::new(String::new(), 0, Kind::Simple, String::new()))
+}
+
+/// The types that the source gives a query's parameters, or its reason for not preparing it.
+async fn parameter_types(source: &Client, query: &str) -> anyhow::Result<Result<Vec<Type>, DbError>> {
+    source.batch_execute(BEGIN).await?;
+    // The extended protocol takes one statement, so the query can add no other.
+    let types = match verdict(source.query_typed(&format!("{PREPARE} {query}"), &[]).await)? {
+        Ok(_) => {
+            let row = source.query_typed_one(PARAMETER_TYPES, &[]).await?;
+            source.batch_execute(DEALLOCATE).await?;
+            Ok(row.try_get::<_, Vec<u32>>(0)?.into_iter().map(declared).collect())
+        }
+        Err(error) => Err(error),
+    };
+    source.batch_execute("ROLLBACK").await?;
+    Ok(types)
 }
 
 /// What the server has said, unless the connection has failed.
@@ -165,9 +209,8 @@ impl Report {
             *(if statement.text == HIDDEN { &mut self.hidden } else { &mut self.others }) += 1;
             return Ok(());
         }
-        let prepared = verdict(source.prepare(&statement.text).await).context("the source has gone")?;
-        let types = match prepared {
-            Ok(prepared) => Vec::from_iter(prepared.params().iter().map(declared)),
+        let types = match parameter_types(source, &statement.text).await.context("the source has gone")? {
+            Ok(types) => types,
             Err(error) => {
                 self.unchecked.push((statement, described(&error)));
                 return Ok(());

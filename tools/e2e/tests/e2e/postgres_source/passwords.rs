@@ -1,16 +1,12 @@
 //! With `--source-passwords`, a role logs in to a replica with the password that it has on the source.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
 use freshet_net::status::Role;
-use tempfile::TempDir;
-use tokio::process::Command;
 
 use super::promises::wait_for_log;
 use super::{ORDERS, Trio, decoder_as, source_with};
-use crate::harness::needs::tool;
-use crate::harness::{assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{Pooler, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
 use crate::security::Secrets;
 
 const ROLES: &str = "
@@ -72,27 +68,12 @@ async fn the_sources_passwords_log_in_follow_a_change_and_are_shown_only_as_ther
 
 #[tokio::test]
 async fn pgbouncer_finds_them_with_its_auth_query() {
-    let ((trio, _secrets), home) = (with_passwords().await, TempDir::new().unwrap());
-    let (dir, (host, port)) = (home.path().display(), trio.replica.sql_address.split_once(':').unwrap());
-    let settings = format!(
-        "[databases]\npostgres = host={host} port={port}\n[pgbouncer]\nunix_socket_dir = {dir}\nserver_tls_sslmode = require\n\
-         auth_type = scram-sha-256\nauth_file = {dir}/users\nauth_user = pooler\nauth_query = SELECT * FROM verifier_of($1)\n"
-    );
-    fs::set_permissions(&home, fs::Permissions::from_mode(0o777)).unwrap();
-    fs::write(home.path().join("settings"), settings).unwrap();
-    fs::write(home.path().join("users"), "\"pooler\" \"pool\"\n").unwrap();
-    // It will not run as root.
-    let user = rustix::process::geteuid().is_root().then_some("--user=postgres");
-    let _pooler = Command::from(tool("/usr/sbin/pgbouncer"))
-        .arg("-q")
-        .args(user)
-        .arg(home.path().join("settings"))
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
+    let (trio, _secrets) = with_passwords().await;
+    let settings = "server_tls_sslmode = require\nauth_type = scram-sha-256\n\
+                    auth_user = pooler\nauth_query = SELECT * FROM verifier_of($1)";
+    let pooler = Pooler::start(&trio.replica.sql_address, settings, "\"pooler\" \"pool\"\n");
 
-    let log_in =
-        async |password| connect(&format!("host={dir} port=6432 dbname=postgres user=ann password={password}")).await;
+    let log_in = async |password| connect(&format!("{} password={password}", pooler.url("ann"))).await;
     let ann = wait_for("the pooler", async || log_in("first").await.ok()).await;
     assert_eq!(sql(&ann, "SELECT current_user, pg_is_in_recovery()").await, ["ann|t"]);
     assert!(log_in("wrong").await.is_err());

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use super::Trio;
-use crate::harness::{assert_mentions, connect, error_of, freshet, output_of, sql};
+use crate::harness::{Pooler, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
 
 const SHOP: &str = "
     CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE secrets (id int PRIMARY KEY); CREATE SEQUENCE tickets;
@@ -89,4 +89,41 @@ async fn the_sources_record_is_checked_without_freshets_own_queries() {
         &findings(check(&trio, &as_role("bob")).args(["--queries-of", "ann"])),
         &["accepts 0 of 0", "granted pg_read_all_stats: 3"],
     );
+}
+
+#[tokio::test]
+async fn a_check_through_a_pooler_leaves_nothing_in_the_applications_session() {
+    let trio = Trio::start(SHOP).await;
+    trio.assert_returns("orders").await;
+    // With one session, the application is sure to get the one that the check had.
+    let settings =
+        "auth_type = trust\npool_mode = transaction\ndefault_pool_size = 1\nignore_startup_parameters = options";
+    let pooler = Pooler::start(&trio.postgres.address, settings, "\"freshet\" \"\"\n");
+    let application = wait_for("the pooler", async || connect(&pooler.url("freshet")).await.ok()).await;
+    let state = "SELECT name, setting FROM pg_settings UNION ALL SELECT name, statement FROM pg_prepared_statements";
+    let before = sql(&application, state).await;
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "SELECT note FROM orders WHERE mood = $1; SELECT nothing FROM orders").unwrap();
+    let report = output_of(check(&trio, &pooler.url("freshet")).arg(file.path()));
+    assert_mentions(&report, &["accepts 1 of 1", "42703"]);
+    assert_mentions(&error_of(&mut check(&trio, &pooler.url("freshet"))), &["lacks pg_stat_statements"]);
+    assert_eq!(sql(&application, state).await, before);
+    sql(&application, "INSERT INTO orders VALUES (2)").await;
+}
+
+#[tokio::test]
+async fn a_file_is_read_as_psql_reads_it() {
+    let trio = Trio::start(SHOP).await;
+    trio.assert_returns("orders").await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for script in [
+        "\u{feff}SELECT ctid FROM orders;\r\nSELECT id FROM orders;\r\n",
+        "\\timing\r\nSELECT ctid FROM orders;\r\nSELECT id FROM orders;\r\n",
+        "\\echo it's late\nSELECT id, '\\' FROM orders \\gset\nSELECT ctid\n\\x on\nFROM orders",
+    ] {
+        std::fs::write(&file, script).unwrap();
+        let found = findings(check(&trio, &trio.postgres.url()).arg(file.path()));
+        assert_mentions(&found, &["accepts 1 of 2", "SELECT ctid", "0A000"]);
+    }
 }
