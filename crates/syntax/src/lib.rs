@@ -27,6 +27,7 @@ pub mod setting;
 mod shape;
 mod source_reading;
 mod split;
+pub mod stored;
 mod template;
 pub mod types;
 pub mod wait;

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
+use freshet_sql::syntax::{parse_query, printed, stored};
+use freshet_sql::system::parse_stored;
 use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
 
 const IS_USERS: &str = "nspname NOT IN ('pg_catalog', 'information_schema')";
@@ -35,7 +37,7 @@ pub struct Column {
     pub name: String,
     pub type_name: String,
     is_not_null: bool,
-    default: Option<String>,
+    pub default: Option<String>,
 }
 
 impl Catalog {
@@ -69,7 +71,7 @@ impl Catalog {
                 // With no length, `character` would mean `character(1)`.
                 type_name: Some(text(&row, 2)?).filter(|name| name != "character[]").unwrap_or("bpchar[]".into()),
                 is_not_null: row.get(3) == Some("t"),
-                default: row.get(4).map(str::to_owned),
+                default: row.get(4).map(respelled_default),
             });
         }
 
@@ -83,12 +85,13 @@ impl Catalog {
             let query = "SELECT oid, pg_get_viewdef(oid) FROM pg_class WHERE relkind = 'v'";
             for row in rows(client, query).await? {
                 let Some(view) = relations.get_mut(&oid(&row)?) else { continue };
-                view.query = Some(text(&row, 1)?.trim().trim_end_matches(';').to_owned());
+                view.query = Some(respelled_query(text(&row, 1)?.trim().trim_end_matches(';')));
             }
         }
         if has_system_table(client, "freshet_view_queries").await? {
             for row in rows(client, "SELECT oid, query FROM pg_catalog.freshet_view_queries").await? {
-                relations.get_mut(&oid(&row)?).context("a query has no view")?.exact_query = Some(text(&row, 1)?);
+                relations.get_mut(&oid(&row)?).context("a query has no view")?.exact_query =
+                    Some(respelled_query(&text(&row, 1)?));
             }
         }
         if has_system_table(client, "freshet_view_reads").await? {
@@ -122,6 +125,19 @@ impl Relation {
 impl fmt::Display for Relation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", quoted(&self.schema), quoted(&self.name))
+    }
+}
+
+/// A default as today's parser takes it. Text that cannot be read stays as it is, to be reported.
+fn respelled_default(text: &str) -> String {
+    stored::default(text).map_or_else(|_| text.to_owned(), |default| printed(&default))
+}
+
+/// The same for a view's query, which keeps its own spelling unless that has an old form.
+fn respelled_query(text: &str) -> String {
+    match parse_stored(text) {
+        Ok(query) if parse_query(text).ok().as_ref() != Some(&query) => printed(&query),
+        _ => text.to_owned(),
     }
 }
 

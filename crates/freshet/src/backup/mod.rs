@@ -15,6 +15,7 @@ use std::io::Write;
 use std::pin::pin;
 
 use anyhow::{Context, Result};
+use freshet_sql::syntax::parse_query;
 use futures::TryStreamExt;
 use tokio_postgres::Client;
 
@@ -49,6 +50,8 @@ pub struct Summary {
     pub guessed_views: Vec<String>,
     /// The views that the script has only as comments.
     pub unsaved_views: Vec<String>,
+    /// The columns whose defaults the script has only as comments.
+    pub unsaved_defaults: Vec<String>,
 }
 
 /// Writes the whole script to `out`, and flushes it. Memory does not grow with the rows.
@@ -58,10 +61,13 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
         let _ = client.batch_execute(&format!("SET {limit} = 0")).await;
     }
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
-    let catalog = Catalog::read(client).await?;
+    let mut catalog = Catalog::read(client).await?;
     let mut summary = Summary::default();
 
     out.write_all(PROLOGUE.as_bytes())?;
+    for table in &mut catalog.relations {
+        summary.unsaved_defaults.extend(leave_out_bad_defaults(client, table, out).await?);
+    }
     for schema in &catalog.schemas {
         writeln!(out, "CREATE SCHEMA IF NOT EXISTS {};", quoted(schema))?;
     }
@@ -74,6 +80,23 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
     out.write_all(EPILOGUE.as_bytes())?;
     out.flush()?;
     Ok(summary)
+}
+
+/// A default that does not parse or bind would keep every table from loading, so the script has it only as a comment.
+/// Returns the names of those columns.
+async fn leave_out_bad_defaults(client: &Client, table: &mut Relation, out: &mut impl Write) -> Result<Vec<String>> {
+    let (table_name, mut names) = (table.to_string(), Vec::new());
+    for column in &mut table.columns {
+        let Some(default) = &column.default else { continue };
+        let query = format!("SELECT {default}");
+        if parse_query(&query).is_err() || views::column_types(client, &query).await?.is_none() {
+            let name = format!("{table_name}.{}", quoted(&column.name));
+            writeln!(out, "-- {}", format!("{name} had DEFAULT {default}").replace(['\n', '\r'], "\n-- "))?;
+            names.push(name);
+            column.default = None;
+        }
+    }
+    Ok(names)
 }
 
 /// Returns the number of rows.

@@ -155,7 +155,7 @@ async fn names_a_dropped_table(client: &Client, view: &Relation, query: &str) ->
 }
 
 /// `None` if the server refuses the query.
-async fn column_types(client: &Client, query: &str) -> Result<Option<Vec<Type>>> {
+pub async fn column_types(client: &Client, query: &str) -> Result<Option<Vec<Type>>> {
     attempt(client, async {
         let statement = client.prepare(query).await?;
         Ok(statement.columns().iter().map(|column| column.type_().clone()).collect())

@@ -50,6 +50,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     ensure!(
+        summary.unsaved_defaults.is_empty(),
+        "the defaults of these columns are saved only as comments, since this release cannot run them: {}. Every row was \
+         saved; write the defaults into the script's CREATE TABLE in another form",
+        summary.unsaved_defaults.join(", ")
+    );
+    ensure!(
         summary.unsaved_views.is_empty(),
         "these views are saved only as comments, since no query was found that gives their rows, or they read such a \
          view: {}. A table may have gained columns or been dropped since; replace each view with one that names its columns and schemas",

@@ -2,12 +2,11 @@
 
 use freshet_types::{Column, SqlError, SqlResult, Table, Value};
 use sqlparser::ast::{self, AssignmentTarget};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
 
 use super::target::{column_index, column_name};
 use crate::error::syntax_error;
 use crate::scalar::{Binder, Expr};
+use crate::syntax::stored;
 
 /// An expression, or the word DEFAULT.
 pub fn value(expr: &ast::Expr, column: &Column, binder: &mut Binder<'_>) -> SqlResult<Expr> {
@@ -21,13 +20,8 @@ pub fn value(expr: &ast::Expr, column: &Column, binder: &mut Binder<'_>) -> SqlR
 
 pub fn default(column: &Column, binder: &mut Binder<'_>) -> SqlResult<Expr> {
     let Some(sql) = &column.default else { return Ok(Expr::Constant(Value::Null)) };
-    let value = binder.bind(&parse_default(sql)?)?;
+    let value = binder.bind(&stored::default(sql)?)?;
     binder.assign(value, column)
-}
-
-pub fn parse_default(sql: &str) -> SqlResult<ast::Expr> {
-    let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).and_then(|mut parser| parser.parse_expr());
-    parsed.map_err(|_| SqlError::unsupported(format_args!("the default {sql}")))
 }
 
 /// A new row, in which the columns that are not given take their defaults.

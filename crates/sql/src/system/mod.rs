@@ -42,7 +42,7 @@ pub use drivers::TypeLookup;
 pub use freshet_context::system::*;
 pub use freshet_context::user::read_users;
 use freshet_types::TableName;
-pub use old_views::parse_view;
+pub use old_views::{parse_stored, parse_view};
 
 /// Drivers tell an array by these functions.
 const ARRAY_INPUT: (i64, &str) = (750, "array_in");

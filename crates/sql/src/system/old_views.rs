@@ -10,18 +10,25 @@ use super::{PG_CATALOG, computed};
 use crate::namespace::{Reference, SearchPath};
 use crate::plan::{each_relation_named_in, relations_named_in};
 use crate::scalar::output_name;
-use crate::syntax::parse_query;
-use crate::syntax::walk;
+use crate::syntax::{parse_query, stored, walk};
 
 /// A view's query, whose names mean what they meant when it was made.
 pub fn parse_view(view: &ViewQuery) -> SqlResult<ast::Query> {
-    let mut query = parse_query(&view.sql)?;
+    let is_stored = view.source_oid.is_none() && view.reader.is_none();
+    let mut query = if is_stored { parse_stored(&view.sql)? } else { parse_query(&view.sql)? };
     if view.is_of_format_7 {
         let _ = walk::visit_mut(&mut query, &mut NamesOfFormat7);
     }
     if view.is_of_format_7 || has_lost_a_name(&query, view) {
         qualify_tables(&mut query, view);
     }
+    Ok(query)
+}
+
+/// A view's query as any release of the built-in primary has stored it, in today's forms.
+pub fn parse_stored(text: &str) -> SqlResult<ast::Query> {
+    let mut query = parse_query(&stored::with_quoted_aliases(text))?;
+    stored::respell(&mut query);
     Ok(query)
 }
 

@@ -5,11 +5,11 @@ use sqlparser::ast::{self, ColumnOption, OrderByOptions, PrimaryKeyConstraint, T
 
 use super::literals::pin;
 use crate::error::syntax_error;
-use crate::plan::assignment::parse_default;
 use crate::plan::refuse;
 use crate::plan::target::column_list;
 use crate::scalar::{Binder, identifier, type_of};
 use crate::statement::Context;
+use crate::syntax::stored;
 use crate::syntax::stored_text;
 
 const COLUMNS_MAX: usize = 1600;
@@ -70,7 +70,7 @@ fn default_sql(expr: &ast::Expr, column: &Column, context: &Context) -> SqlResul
             false => Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, "a default cannot have parameters")),
         }
     })?;
-    stored_text(default, parse_default)
+    stored_text(default, stored::default)
 }
 
 pub fn add_constraint(table: &mut Table, constraint: &TableConstraint) -> SqlResult<()> {
