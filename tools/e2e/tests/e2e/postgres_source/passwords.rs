@@ -1,7 +1,5 @@
 //! With `--source-passwords`, a role logs in to a replica with the password that it has on the source.
 
-use std::fs;
-
 use freshet_net::status::Role;
 
 use super::promises::wait_for_log;
