@@ -46,8 +46,12 @@ impl Node {
         if shelf == Shelf::Kept {
             let is_superseded =
                 |halted: &[HaltedTable]| !halted.is_empty() && has_source_rows(store) && self.shows_again(halted);
-            self.kept_copies
-                .settle_outdated(|_, copy| if is_superseded(&copy.halted()) { Fate::Remove } else { Fate::Keep })?;
+            self.kept_copies.settle_outdated(|_, copy| match is_superseded(&copy.halted()) {
+                // Its successor may have begun empty, and be passing through a loss or a first copy from before it.
+                _ if copy.is_moved_aside => Fate::Undecided,
+                true => Fate::Remove,
+                false => Fate::Keep,
+            })?;
         }
         let Some(database) = (*self.database.lock()).filter(|_| has_source_rows(store)) else { return Ok(()) };
         let (shown, end) = (self.parts.read().newest_shown(), store.snapshot());

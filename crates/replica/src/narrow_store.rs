@@ -144,3 +144,30 @@ impl Writer<'_> {
         Ok(self.store.apply(&[(Lsn::FIRST, std::mem::take(&mut self.batch).into())])?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_types::choices::ColumnName;
+    use freshet_types::{Column, Type};
+
+    use super::*;
+
+    /// A session's first frame may have its exclusions alone. The definition follows in the next.
+    #[test]
+    fn a_column_goes_though_its_exclusion_arrives_before_its_tables_definition() {
+        let columns = Vec::from(["id", "note", "card"].map(|name| Column::new(name, Type::Text)));
+        let before = Table { columns, ..Table::new(TableId(9), "orders".into()) };
+        let after =
+            Table { columns: before.columns[..2].into(), excluded_columns: vec!["card".into()], ..before.clone() };
+        let mut protections = Protections::default();
+        let (schema, table, column) = ("public".into(), "orders".into(), "card".into());
+        protections.choices.excluded_columns.insert(ColumnName { schema, table, column });
+        protections.kept_off.0.insert((16400, 3), "card".into());
+
+        let [early, late] = [&before, &after].map(|now| Exclusions::of(Some(16400), Some(now), &protections));
+        let mut narrowed = before.clone();
+        leave_out_excluded_columns(&mut narrowed, &early);
+        assert_eq!((narrowed.columns.len(), narrowed.excluded_columns), (2, after.excluded_columns));
+        assert_eq!(early.to_texts(), late.to_texts(), "the copy would be written a second time");
+    }
+}

@@ -208,7 +208,7 @@ impl Server {
             outcome = session.run() => outcome,
         };
         // Its advisory locks and its row in `pg_stat_activity` go with the slot. Whoever sees them gone must see its commits.
-        let _ = login.database.durable(session.close()).await;
+        let _ = login.database.durable(session.leave()).await;
         outcome
     }
 

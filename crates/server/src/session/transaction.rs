@@ -345,7 +345,7 @@ impl Session<'_> {
     }
 
     /// Ends the session. Returns the position that must be durable before other sessions learn of that.
-    pub fn close(self) -> Lsn {
+    pub fn leave(self) -> Lsn {
         self.context.session.after
     }
 

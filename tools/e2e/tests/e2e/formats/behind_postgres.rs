@@ -17,7 +17,7 @@ use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::overrides::Overrides;
 use freshet_types::settings::DatabaseSettings;
-use freshet_types::{Format, Frame, KeyRange, Lsn, Record, SourcePosition, TableState, Value};
+use freshet_types::{Format, Frame, KeyRange, Lsn, Record, TableState, Value};
 
 use super::recording::{copy_directory, files};
 use super::{SAMPLED, samples};

@@ -220,7 +220,8 @@ async fn a_bare_column_with_a_wrong_letter_is_refused_and_a_future_one_is_named_
     *trio.decoder.flags.last_mut().unwrap() = "--exclude-columns=password,token".into();
     trio.decoder.restart().await;
     trio.run("ALTER TABLE orders ADD token text; INSERT INTO orders VALUES (1, 'first', 'hunter')").await;
-    wait_for_answer(&trio.replica, "TABLE orders", "1|first").await;
+    wait_for_answer(&trio.replica, "SELECT note FROM orders", "first").await;
+    assert_eq!(trio.read("TABLE orders").await, ["1|first"]);
     assert_has_no_secret(&trio.decoder);
 }
 

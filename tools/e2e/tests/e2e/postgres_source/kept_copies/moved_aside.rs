@@ -19,9 +19,8 @@ fn store_in(data: &Path) -> PathBuf {
 async fn lose_beside_a_killed_replica(trio: &mut Trio) {
     let backup = trio.back_up().await;
     trio.run(LOST).await;
-    trio.catch_up(&trio.replica).await;
-    trio.replica.kill();
     trio.restore(&backup).await;
+    trio.replica.kill();
     // So that nobody can send the commit again.
     trio.decoder.wipe();
     trio.decoder.restart().await;
@@ -147,7 +146,7 @@ async fn a_kept_copy_outlasts_the_loss_of_any_one_small_file() {
         let contents = fs::read(copy.join(name)).unwrap();
         fs::remove_file(copy.join(name)).unwrap();
         trio.replica.restart().await;
-        assert_eq!(kept_by(&trio.replica).await, std::slice::from_ref(&copy), "without {name}");
+        assert_eq!(kept_by(&trio.replica).await.first(), Some(&copy), "without {name}");
         fs::write(copy.join(name), contents).unwrap();
     }
     assert_eq!(salvage(copy, "SELECT note FROM orders").await, ["lost"]);

@@ -7,7 +7,7 @@ use freshet_net::status::Role;
 use super::super::lost_in_restores::LOST;
 use super::super::{ORDERS, Trio};
 use super::{kept_by, salvage};
-use crate::harness::{Machine, Node, Relay, Setting, assert_mentions, rows_or_refusal, sql, wait_for};
+use crate::harness::{Machine, Node, Setting, assert_mentions, rows_or_refusal, sql, wait_for};
 use crate::security::refusal;
 
 /// A value that sets its table aside.
@@ -138,33 +138,6 @@ async fn a_copy_loses_its_own_tables_excluded_columns_and_keeps_the_rest_through
     let client = reader.connect().await;
     assert_eq!(sql(&client, rest).await, expected);
     assert_eq!(sql(&client, "SELECT * FROM orders WHERE id = 1").await, ["1|c4ca4238a0b923820dcc509a6f75849b|7"; 2]);
-}
-
-/// A session's first frame has its exclusions. The table's definition follows once the session has begun to stream.
-#[tokio::test]
-async fn a_copy_loses_a_column_whose_exclusion_arrives_before_its_tables_definition() {
-    let mut trio = Trio::start(
-        "CREATE TABLE orders (id int PRIMARY KEY, note text, card text);
-         INSERT INTO orders VALUES (1, 'first', 'hunter')",
-    )
-    .await;
-    set_orders_aside(&trio).await;
-    let relay = Relay::to(&trio.postgres.address).await;
-    trio.decoder.kill();
-    trio.decoder.flags[1] = trio.decoder.flags[1].replace(&trio.postgres.address, &relay.address);
-    trio.decoder.flags.push("--exclude-columns=orders.card".into());
-    trio.decoder.start();
-    let hold_up = async |request: &str| {
-        if request.contains("START_REPLICATION") {
-            std::future::pending().await
-        }
-    };
-    let names_the_card = async || {
-        let copy = sole_copy(&trio.replica).await;
-        String::from_utf8_lossy(&std::fs::read(copy.join("contents")).ok()?).contains("card").then_some(copy)
-    };
-    let narrowed = relay.during(hold_up, wait_for("the copy to be replaced", names_the_card)).await;
-    assert_eq!(salvage(narrowed, "TABLE orders").await, ["1|first"]);
 }
 
 #[tokio::test]
