@@ -14,6 +14,7 @@ mod credentials;
 mod logging;
 mod machine;
 mod node;
+mod pooler;
 mod postgres;
 mod queries;
 mod settings;

@@ -171,7 +171,9 @@ impl PostgresArgs {
 
     /// At the host that a decoder would follow now.
     pub async fn chosen_source(&self, url: &str) -> anyhow::Result<Source> {
-        Ok(freshet_postgres::choose_host(&self.source(url)?).await?)
+        let source = self.source(url)?;
+        crate::pooler::refuse_shared_sessions(&source.server).await?;
+        Ok(freshet_postgres::choose_host(&source).await?)
     }
 
     /// What a new decoder would do, or an error that says what to change.

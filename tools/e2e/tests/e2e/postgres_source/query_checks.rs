@@ -95,19 +95,23 @@ async fn the_sources_record_is_checked_without_freshets_own_queries() {
 async fn a_check_through_a_pooler_leaves_nothing_in_the_applications_session() {
     let trio = Trio::start(SHOP).await;
     trio.assert_returns("orders").await;
-    // With one session, the application is sure to get the one that the check had.
-    let settings =
-        "auth_type = trust\npool_mode = transaction\ndefault_pool_size = 1\nignore_startup_parameters = options";
+    // With one session, the application is sure to get the one that a command had.
+    let settings = "auth_type = trust\npool_mode = transaction\ndefault_pool_size = 1";
     let pooler = Pooler::start(&trio.postgres.address, settings, "\"freshet\" \"\"\n");
-    let application = wait_for("the pooler", async || connect(&pooler.url("freshet")).await.ok()).await;
-    let state = "SELECT name, setting FROM pg_settings UNION ALL SELECT name, statement FROM pg_prepared_statements";
+    let url = pooler.url("freshet");
+    let application = wait_for("the pooler", async || connect(&url).await.ok()).await;
+    let state = "SELECT name, setting FROM pg_settings UNION ALL SELECT name, statement FROM pg_prepared_statements
+                 UNION ALL SELECT 'process', pg_backend_pid()::text";
     let before = sql(&application, state).await;
 
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "SELECT note FROM orders WHERE mood = $1; SELECT nothing FROM orders").unwrap();
-    let report = output_of(check(&trio, &pooler.url("freshet")).arg(file.path()));
-    assert_mentions(&report, &["accepts 1 of 1", "42703"]);
-    assert_mentions(&error_of(&mut check(&trio, &pooler.url("freshet"))), &["lacks pg_stat_statements"]);
+    assert_mentions(&output_of(check(&trio, &url).arg(file.path())), &["accepts 1 of 1", "42703"]);
+    assert_eq!(sql(&application, state).await, before);
+    assert_mentions(&error_of(&mut check(&trio, &url)), &["lacks pg_stat_statements"]);
+    for command in ["check", "remove"] {
+        assert_mentions(&error_of(freshet().args(["source", command, "--source", &url])), &["shares its sessions"]);
+    }
     assert_eq!(sql(&application, state).await, before);
     sql(&application, "INSERT INTO orders VALUES (2)").await;
 }
