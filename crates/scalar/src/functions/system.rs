@@ -59,9 +59,13 @@ pub(super) static FUNCTIONS: &[Function] = &[
 
 /// `pg_dump` leaves out a standby's unlogged tables in silence. Of any other server it asks for their rows, and so fails.
 fn is_in_recovery(a: Arguments<'_>) -> SqlResult<Value> {
+    let (session, doing) = (&a.context.session, a.context.session.activity.doing.lock());
+    // Under any name, `pg_dump` empties its search path and then asks in these words (`_check_database_version`).
+    let asks_as_dump =
+        doing.query == "SELECT pg_catalog.pg_is_in_recovery()" && session.search_path.named().next().is_none();
     // A login trigger must still learn that it cannot write.
-    let is_dump = !a.context.session.user.is_logging_in
-        && matches!(&*a.context.session.activity.doing.lock().application, "pg_dump" | "pg_dumpall");
+    let is_dump =
+        !session.user.is_logging_in && (asks_as_dump || matches!(&*doing.application, "pg_dump" | "pg_dumpall"));
     Ok(Value::Bool(a.context.runtime.database.is_replica() && !is_dump))
 }
 

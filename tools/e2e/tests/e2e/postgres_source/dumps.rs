@@ -62,6 +62,7 @@ async fn a_dump_fails_for_unlogged_rows_unless_it_is_told_to_leave_them_out() {
     let trio = Trio::start("CREATE UNLOGGED TABLE carts (id int); INSERT INTO carts VALUES (1)").await;
     trio.catch_up(&trio.replica).await;
     assert_mentions(&error_of(&mut documented_dump(&trio)), &["public.carts", "not replicated"]);
+    assert_mentions(&error_of(documented_dump(&trio).env("PGAPPNAME", "nightly")), &["public.carts"]);
     for option in ["--no-unlogged-table-data", "--schema-only"] {
         let (mut dump, url) =
             (Command::new("pg_dump"), format!("postgres://freshet@{}/postgres", trio.replica.sql_address));
@@ -69,6 +70,7 @@ async fn a_dump_fails_for_unlogged_rows_unless_it_is_told_to_leave_them_out() {
         assert_mentions(&output_of(&mut dump), &["CREATE UNLOGGED TABLE public.carts"]);
     }
     assert_eq!(trio.read("SELECT pg_is_in_recovery()").await, ["t"]);
+    assert_eq!(trio.read("SELECT pg_catalog.pg_is_in_recovery()").await, ["t"]);
 }
 
 #[tokio::test]
