@@ -6,6 +6,7 @@ use std::process::Command;
 use freshet_net::status::Role;
 use tempfile::tempdir;
 
+use crate::formats::{copy_directory, samples};
 use crate::harness::{
     Node, Postgres, assert_mentions, connect, error_of, freshet, output_of, rows_or_refusal, sql, wait_for,
 };
@@ -210,6 +211,25 @@ async fn the_nodes_statement_timeout_does_not_apply() {
     sql(&client, "CREATE TABLE t (note text); INSERT INTO t SELECT md5(g::text) FROM generate_series(1, 1000000) g")
         .await;
     output_of(&mut backup(&primary, &tempdir().unwrap().path().join("backup.sql")));
+}
+
+/// `794afb5a` wrote the sample. Its default is `1 < 2 = true`. One view has such a comparison, one reads
+/// `trials AS 'it''s'`, and one has an unused `WINDOW` that divides by zero.
+#[tokio::test]
+async fn a_default_and_views_in_forms_that_only_an_old_release_took_still_work_and_are_saved() {
+    let mut primary = Node::new(Role::Primary, &[]);
+    copy_directory(&samples("old-forms", 9), &primary.data);
+    primary.restart().await;
+    let client = primary.connect().await;
+    sql(&client, "INSERT INTO trials (id) VALUES (2)").await;
+    let queries = ["trials", "chained", "aliased", "windowed"].map(|name| format!("SELECT * FROM {name} ORDER BY 1"));
+    for (query, rows) in queries.iter().zip([["1|t", "2|t"], ["f", "t"], ["1", "2"], ["1", "2"]]) {
+        assert_eq!(sql(&client, query).await, rows, "{query}");
+    }
+    assert_round_trip(&primary, &queries.each_ref().map(String::as_str)).await;
+    for statement in ["CREATE VIEW v AS SELECT 1 < 2 = true", "CREATE TABLE t (b bool DEFAULT (1 < 2 = true))"] {
+        assert_eq!(client.batch_execute(statement).await.unwrap_err().code().unwrap().code(), "42601");
+    }
 }
 
 /// Release 0.1.0 has stored such views.

@@ -12,6 +12,8 @@ pub mod upgrade;
 
 use std::path::PathBuf;
 
+pub use recording::copy_directory;
+
 /// The versions that have been released. None ever leaves this list, and their samples never change.
 const RELEASED: &[u16] = &[7, 8, 9, 10];
 
@@ -19,7 +21,7 @@ const RELEASED: &[u16] = &[7, 8, 9, 10];
 /// tests start nodes on directories that this build has just written.
 const SAMPLED: &[u16] = &[7, 8, 9, 10];
 
-fn samples(kind: &str, version: u16) -> PathBuf {
+pub fn samples(kind: &str, version: u16) -> PathBuf {
     format!("{}/tests/samples/{kind}-{version}", env!("CARGO_MANIFEST_DIR")).into()
 }
 
