@@ -36,6 +36,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The documented `pg_dump` command left out the rows of tables named `*_seq`](documented-dump-drops-tables-named-seq.md)
 - Fixed: [With `pgoutput`, rows were lost if a doubted key was switched off and then replaced or marked](doubted-key-that-is-replaced-or-marked-loses-rows.md)
 - Fixed: [A dump just after a domain was loosened did not restore](dump-after-a-loosened-domain-restores-an-empty-table.md)
+- Fixed: [A dump had a dropped index beside a row that it refuses](dump-has-a-dropped-plain-index.md)
 - Fixed: [A dump had old rows beside a sequence that was restarted during it](dump-has-old-rows-and-a-restarted-sequence.md)
 - Fixed: [A dump had rows that its own constraints forbade](dump-has-rows-that-its-constraints-forbid.md)
 - Fixed: [For a few seconds after the source's first large object, a dump succeeds without it](dump-lacks-a-new-large-object.md)
@@ -43,6 +44,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](dump-misses-a-short-lived-large-object.md)
 - **Open:** [A dump misses a `setval` that goes back by less than a second's values](dump-misses-a-small-backward-setval.md)
 - Fixed: [`pg_dump` of a replica left out the rows of unlogged tables in silence](dump-skips-unlogged-rows.md)
+- Fixed: [`pg_dump` under another application name skipped unlogged rows, and succeeded](dump-under-another-name-skips-unlogged-rows.md)
 - Fixed: [Rows were lost if repeated keys were deleted after their index was switched on again](duplicates-removed-after-a-failed-reindex-lose-rows.md)
 - Fixed: [Behind an emptied decoder, a lone voter on an old disk acknowledged writes though a replica was ahead](emptied-decoder-hides-an-old-disk.md)
 - Fixed: [After a switchover and back, commits never arrived, or our sender crashed the source](failback-loses-commits-made-meanwhile.md)
@@ -106,6 +108,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](upgrade-breaks-a-view-and-every-backup.md)
+- Fixed: [After an upgrade, an old default failed inserts, and backups did not load](upgraded-default-makes-backups-that-do-not-load.md)
 - Fixed: [Rows were lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
 - Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](vacuum-full-makes-an-unsound-index-a-key.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](verify-destroys-a-table-on-the-source.md)
@@ -438,6 +441,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A variable that is declared by a domain's name is refused](variable-of-a-checked-domain-is-refused.md)
 - Fixed: [A variable of a checked domain over `citext` was refused](variable-of-a-citext-domain-is-refused.md)
 - Fixed: [A variable may take its type from a table in a closed schema](variable-takes-its-type-from-a-closed-schema.md)
+- Fixed: [With `--dir`, `verify`, `status` and `recopy` acted on another cluster](verify-and-recopy-act-on-another-cluster.md)
 - Fixed: [`verify` said that a replica agreed, having read another node](verify-compares-another-node.md)
 - Fixed: [`verify` condemned sound replicas once the table that a `regclass` names was renamed](verify-condemns-a-sound-replica.md)
 - Fixed: [A view kept the text that it had while two names were swapped](view-keeps-the-text-of-a-passing-name.md)
@@ -466,6 +470,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Security
 
+- Fixed: [Without credentials, any user of the machine read every table](any-local-user-reads-every-table.md)
 - Fixed: [A mistake in the `--config` file prints the source's password](bad-config-prints-the-password.md)
 - Fixed: [A bare entry of `--exclude-columns` that matched nothing was silent](bare-excluded-column-that-matches-nothing-is-silent.md)
 - Fixed: [Behind the built-in primary, exclusions were accepted and ignored](built-in-primary-ignores-exclusions.md)
@@ -610,6 +615,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A decoder that was paused as it mirrored a catalog kept that locked for two seconds](paused-mirror-holds-a-catalog.md)
 - Fixed: [A decoder that was paused within a reading of the schemas kept its locks on system catalogs for ten seconds](paused-reading-holds-the-catalog.md)
 - Fixed: [Behind a paused standby, the decoder opened sender after sender](paused-standby-is-asked-for-sender-after-sender.md)
+- Fixed: [`source check --queries` left a pooler's session read-only](query-check-makes-a-pooled-session-read-only.md)
 - Fixed: [`pg_restore --clean` into the source failed because of the decoder](restore-into-the-source-fails.md)
 - Fixed: [A restore without `--clean` failed on the publication of a decoder that was already there](restore-meets-our-publication.md)
 - Fixed: [With `--read wal` or `--publication`, a restored publication of ours failed updates of a table that lost its key](restored-publication-fails-updates.md)
@@ -968,6 +974,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A portal that runs `CLOSE` of its own name succeeds](portal-can-close-itself.md)
 - Fixed: [A prepared statement fails once the label that it names is renamed](prepared-statement-fails-once-its-label-is-renamed.md)
 - Fixed: [psql's `\sf` is refused for a function outside the search path](psql-cannot-show-a-function-outside-the-path.md)
+- Fixed: [`source check --queries` passed over a query after a byte-order mark or a line for psql](query-check-passes-a-file-with-a-byte-order-mark.md)
 - Fixed: [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](raise-loses-its-table-and-constraint.md)
 - Fixed: [With `pgoutput`, `pg_restore` had nearly every table excluded](restored-tables-are-taken-for-an-excluded-one.md)
 - Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](set-replica-identity-leaves-a-tsquery-key-aside.md)
