@@ -64,9 +64,7 @@ impl<'a> Directory<'a> {
     }
 
     pub(crate) fn open_store(&self, generation: u64) -> Result<Store, Fault> {
-        let path = self.store_path(generation);
-        self.env.disk.list(&path).map_err(Fault::needed(&path))?;
-        Store::open(self.env, &path, self.store_options()).inspect(|store| self.limit(store))
+        Store::open(self.env, &self.store_path(generation), self.store_options()).inspect(|store| self.limit(store))
     }
 
     pub(crate) fn create_store(&self, generation: u64) -> Result<Store, Fault> {

@@ -156,7 +156,7 @@ mod tests {
     #[test]
     fn a_column_goes_though_its_exclusion_arrives_before_its_tables_definition() {
         let columns = Vec::from(["id", "note", "card"].map(|name| Column::new(name, Type::Text)));
-        let before = Table { columns, ..Table::new(TableId(9), "orders".into()) };
+        let before = Table { columns, ..Table::new(TableId(9), "orders") };
         let after =
             Table { columns: before.columns[..2].into(), excluded_columns: vec!["card".into()], ..before.clone() };
         let mut protections = Protections::default();

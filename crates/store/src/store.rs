@@ -377,6 +377,8 @@ fn open_engine(
     options: StoreOptions,
     create: bool,
 ) -> Result<(Box<dyn Engine>, Arc<Visibility>), Fault> {
+    // RocksDB would make a missing directory, which would then look like a store.
+    env.disk.list(dir).map_err(Fault::needed(dir))?;
     let visibility = Arc::new(Visibility::default());
     let filters: Filters = {
         let visibility = visibility.clone();
