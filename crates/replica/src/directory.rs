@@ -195,6 +195,7 @@ impl DataDirectory {
 
     /// Call this before a base backup writes a file.
     pub fn expect(&self, next: &CurrentStore) -> Result<(), Fault> {
+        self.env.disk.create_dir(&self.data).map_err(Fault::disk(&self.data))?;
         control::write(&self.env, &self.data.join(SPARE), next)
     }
 
