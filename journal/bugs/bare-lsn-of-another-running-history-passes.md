@@ -8,6 +8,6 @@
 - **How it showed:** Two voters were restored from one copy, under a stopped clock, and both ran. A replica of the first said `success` for the LSN of a write to the second. Behind PostgreSQL the same was seen for a tenth of a second after a promotion beside a running primary, and behind a standby that ran on after its primary, which the URL did not name, was restored. The first could be mended, by asking every host of the URL for each wait.
 - **Cause:** The replica's own primary confirms its history, truly. Nothing in a bare LSN says that it came from another.
 - **What a fix needs:** There is none for 64 bits. Two restores on machines that share nothing have the same input but for clocks and chance, so no rule gives them different places for certain. The replica then gets the same number and the same messages whichever primary gave it, and must answer the same. To refuse would refuse every bare LSN after any restore. `freshet_position()` names its history, and is refused.
-- **What is mended:** A restore of voters goes up to 1 GB further at random, so two under one clock meet only once one has written their distance. Behind PostgreSQL, a wait asks [the URL's one address](wait-passes-on-the-old-primary-after-its-address-moves.md) anew, and is refused behind a standby with no primary. What is left there is a server that the URL does not lead to, or that refuses the decoder's login, or an address whose logins are slow.
-- **Test:** `nor_if_the_new_server_refuses_the_decoders_login` in `postgres_source/standbys/successors.rs` is expected to fail. `nor_if_both_restores_keep_running` in `catching_up.rs` tests the voters' distance.
+- **What is mended:** A restore of voters goes up to 1 GB further at random, so two under one clock meet only once one has written their distance. Behind PostgreSQL, a wait [logs in anew to every host of the URL](../720-one-check-for-every-position.md), and fails if one is silent or refuses. It is refused behind a standby with no primary. What is left there is a server that the URL does not lead to, and a second primary of the same timeline that it names beside the first.
+- **Test:** `nor_if_the_url_does_not_lead_to_the_new_server` in `postgres_source/standbys/successors.rs` is expected to fail. `nor_if_both_restores_keep_running` in `catching_up.rs` tests the voters' distance.
 - **Cost:** None.

@@ -26,6 +26,8 @@ pub struct SessionState {
     pub max_staleness: Option<Duration>,
     /// Zero is no bound.
     pub max_source_silence: Duration,
+    /// The setting `confirm_waits`. Without it, a wait for a bare LSN asks nobody whose history that is.
+    pub confirms_waits: bool,
     /// The setting `enable_nestloop`. Without it, what would be a short plan is run as a report.
     pub allows_nested_loops: bool,
     /// The setting `enable_indexscan`.
@@ -58,6 +60,7 @@ impl Default for SessionState {
             unfollowed_setting: None,
             max_staleness: None,
             max_source_silence: Duration::ZERO,
+            confirms_waits: true,
             allows_nested_loops: true,
             allows_index_scans: true,
             transaction_time: Timestamp::default(),

@@ -64,7 +64,7 @@ async fn reach(target: Target, database: &dyn Database, began: Instant) -> SqlRe
 pub async fn run(wait: Wait, context: &Context) -> SqlResult<Value> {
     let (database, began) = (&*context.runtime.database, Instant::now());
     let timeout = if wait.timeout.is_zero() { Duration::MAX } else { wait.timeout };
-    let mut is_confirmed = matches!(wait.target, Target::InHistory { .. });
+    let mut is_confirmed = matches!(wait.target, Target::InHistory { .. }) || !context.session.confirms_waits;
     let waiting = async {
         if !is_confirmed {
             database.confirm_history(context.session.max_source_silence).await?;

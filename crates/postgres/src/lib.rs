@@ -119,6 +119,12 @@ pub struct Seen {
     followed_servers: parking_lot::Mutex<BTreeMap<String, u32>>,
     /// Whether each of the URL's hosts was a standby when it last answered.
     standbys: parking_lot::Mutex<BTreeMap<String, bool>>,
+    /// Whom the latest login to each of the URL's hosts has met.
+    occupants: parking_lot::Mutex<BTreeMap<String, connection::hosts::Occupant>>,
+    /// The hosts for which commits no longer wait.
+    given_up: parking_lot::Mutex<BTreeSet<String>>,
+    /// The hosts that have been found with more WAL than their primary.
+    standbys_ahead: parking_lot::Mutex<BTreeMap<String, walsender::host_receipts::Excess>>,
     /// Those of the catalog's former servers that have no slot of ours any more.
     cleared_servers: parking_lot::Mutex<BTreeSet<(String, u32)>>,
     /// For each host, the last commit that was looked for there before a session, when it had started, and what was found.

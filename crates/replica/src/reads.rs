@@ -53,7 +53,9 @@ impl Reads {
         let Some((database, tip)) = database.zip(self.when_ready(Store::tip).ok()) else {
             return Answer::Missing;
         };
-        match ask_position(&self.0, database, tip, HOPS_MAX, reach, WhileBehind::GiveUp).await {
+        // A decoder confirms a history only after new logins to the source, however slow those are.
+        let while_behind = if reach == Reach::History { WhileBehind::Wait(&|| ()) } else { WhileBehind::GiveUp };
+        match ask_position(&self.0, database, tip, HOPS_MAX, reach, while_behind).await {
             Ok(position) => Answer::From(position),
             Err(Broken::TooOld(why)) if self.0.source_history.is_behind_postgres() => Answer::Impossible(why),
             Err(_) => Answer::Missing,
@@ -199,7 +201,7 @@ impl Database for Reads {
     }
 
     async fn confirm_history(&self, silence_max: Duration) -> SqlResult<()> {
-        while !silence_max.is_zero() {
+        loop {
             if self.0.options.is_salvage {
                 return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "a kept copy has no source to confirm a wait"));
             }
@@ -217,17 +219,16 @@ impl Database for Reads {
                 Answer::Impossible(why) => {
                     let message = format!("nobody can confirm a wait for an LSN: {why}");
                     return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(
-                        "Add the primary to the hosts in --source. With max_source_silence = 0 a wait asks nobody, \
+                        "Add the primary to the hosts in --source. With confirm_waits = off a wait asks nobody, \
                          and may pass too soon after a restore.",
                     ));
                 }
             };
             self.await_log_position(position.lsn).await;
             if self.shows(position) {
-                break;
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     /// The decoder learns of DDL by reading the catalog, so it can come to `lsn` while a commit before that has yet to

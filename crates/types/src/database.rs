@@ -83,7 +83,7 @@ pub trait Database: Send + Sync {
     }
 
     /// Returns once the primary has said, after this call, that it is in the history which this node
-    /// shows. A replica asks nobody if `silence_max` is zero, and else fails as [`Database::check_silence`] does.
+    /// shows. Meanwhile a replica fails as [`Database::check_silence`] does.
     async fn confirm_history(&self, _silence_max: Duration) -> SqlResult<()> {
         Ok(())
     }

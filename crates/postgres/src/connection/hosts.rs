@@ -24,12 +24,12 @@ use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Connection, wal};
+use super::{Connection, SERVER_START, login, wal};
 use crate::{Interruption, Result, Seen, Source};
 
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// For a host that may be the primary. Each name server that is down costs a login five seconds.
-pub(super) const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(12);
+const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(12);
 /// Once a primary of the latest timeline that is known has answered, the other hosts have this long to show that they have replaced it.
 const GRACE: Duration = Duration::from_millis(300);
 pub(super) const WATCH_PERIOD: Duration = Duration::from_millis(250);
@@ -39,15 +39,15 @@ pub(crate) const WAY_BACK: &str = "to follow it all the same, restart the decode
                                    empty the directories of the decoders and every replica";
 
 #[derive(Deserialize)]
-pub(super) struct Host {
+struct Host {
     /// `None` on a standby.
-    pub timeline: Option<u32>,
+    timeline: Option<u32>,
     /// A copy that is synced from the primary does not count, since it cannot be read.
     has_slot: bool,
 }
 
 impl Host {
-    pub async fn ask(sql: &mut Connection, slot: &str) -> Result<Host> {
+    async fn ask(sql: &mut Connection, slot: &str) -> Result<Host> {
         let query = format!(
             "SELECT json_build_object(
                  'timeline', {},
@@ -59,14 +59,64 @@ impl Host {
         within(ANSWER_TIMEOUT, sql.ask(&query)).await
     }
 
-    pub fn note_role(&self, server: &Server, seen: &Seen) {
+    fn note_role(&self, server: &Server, seen: &Seen) {
         seen.standbys.lock().insert(server.to_string(), self.timeline.is_none());
     }
 
-    pub async fn visit(server: &Server, slot: &str, login_timeout: Duration) -> Result<(Host, Connection)> {
+    async fn visit(server: &Server, slot: &str, login_timeout: Duration) -> Result<(Host, Connection)> {
         let mut sql = within(login_timeout, Connection::for_sql(server)).await?;
         Ok((Host::ask(&mut sql, slot).await?, sql))
     }
+}
+
+/// The server that is at an address.
+#[derive(Clone, Deserialize)]
+pub(crate) struct Occupant {
+    /// As [`Connection::server_start`] gives it.
+    pub start: String,
+    /// `None` on a standby.
+    pub timeline: Option<u32>,
+}
+
+impl Occupant {
+    /// Whom a new login meets, or `None` if nobody takes logins there. The session is not set up,
+    /// which would cost the source more than the login does.
+    pub async fn at(address: &Server) -> Result<Option<(Occupant, Connection)>> {
+        within(SLOW_LOGIN_TIMEOUT, async {
+            let Some(mut sql) = login::start_unless_absent(address).await? else { return Ok(None) };
+            Ok(Some((Occupant::ask(&mut sql).await?, sql)))
+        })
+        .await
+    }
+
+    /// Who is at the other end of an open connection.
+    pub async fn ask(sql: &mut Connection) -> Result<Occupant> {
+        let fields = format!("'start', {SERVER_START}, 'timeline', {}", wal::PRIMARYS_TIMELINE);
+        sql.ask(&format!("SET LOCAL search_path = pg_catalog; SELECT json_build_object({fields})")).await
+    }
+}
+
+impl Seen {
+    /// Notes whom the latest login to `host` has met.
+    pub(super) fn note_occupant(&self, host: &Server, occupant: &Occupant) {
+        self.standbys.lock().insert(host.to_string(), occupant.timeline.is_none());
+        self.occupants.lock().insert(host.to_string(), occupant.clone());
+    }
+
+    /// Whether the latest login to `host` has met another server than the one that began at `start`.
+    pub(crate) fn has_left(&self, host: &Server, start: &str) -> bool {
+        self.occupants.lock().get(&host.to_string()).is_some_and(|occupant| occupant.start != start)
+    }
+}
+
+/// Whether `host` was last known as the primary of an earlier timeline than `ours`.
+pub(crate) async fn is_replaced(host: &Server, seen: &Seen, ours: u32) -> bool {
+    let last = seen.occupants.lock().get(&host.to_string()).map(|occupant| occupant.timeline);
+    let timeline = match last {
+        Some(timeline) => timeline,
+        None => followed_on(host, seen).await,
+    };
+    timeline.is_some_and(|timeline| timeline < ours)
 }
 
 async fn within<T>(time: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -162,7 +212,7 @@ pub(crate) async fn all_answer_as_standbys(server: &Server) -> bool {
 }
 
 /// The timeline on which the stream has last followed this host as its primary.
-pub(crate) async fn followed_on(host: &Server, seen: &Seen) -> Option<u32> {
+async fn followed_on(host: &Server, seen: &Seen) -> Option<u32> {
     if seen.followed_servers.lock().is_empty() {
         return None;
     }
@@ -191,12 +241,17 @@ pub(crate) async fn check_has_taken_over(source: &Source, timeline: u32) -> Resu
 
 /// For the few things that must be written, when a standby is followed.
 pub(crate) async fn connect_to_primary(server: &Server) -> Result<Connection> {
-    Ok(find_primary(&server.hosts(), "", &Seen::default()).await?.1)
+    Ok(visit_primary(server).await?.1)
+}
+
+/// As [`connect_to_primary`], and which host that is.
+pub(crate) async fn visit_primary(server: &Server) -> Result<(Server, Connection)> {
+    find_primary(&server.hosts(), "", &Seen::default()).await
 }
 
 /// The host that [`connect_to_primary`] would reach.
 pub(crate) async fn the_primary(server: &Server) -> Result<Server> {
-    let (primary, sql) = find_primary(&server.hosts(), "", &Seen::default()).await?;
+    let (primary, sql) = visit_primary(server).await?;
     sql.close().await;
     Ok(primary)
 }

@@ -88,14 +88,38 @@ pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) ->
 
 /// Logs in with the pinned settings in the startup packet, but for those in `kept`, and runs nothing.
 pub(super) async fn start(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
-    let options = without_settings(server.options(), kept);
-    let startup = SETTINGS.into_iter().filter(|(name, _)| !kept.contains(name)).chain([("replication", replication)]);
-    let startup = startup.chain((!server.options().is_empty()).then_some(("options", options.as_str())));
-    let session = server.log_in(&startup.collect::<Vec<_>>()).await.map_err(|failure| match failure {
+    try_to_start(server, replication, kept).await.map_err(interruption)
+}
+
+/// As [`start`] for SQL. `None` if no client at all can log in there: nothing listens, a balancer
+/// hangs up for want of a server, or the server is starting or stopping.
+pub(super) async fn start_unless_absent(server: &Server) -> Result<Option<Connection>> {
+    use std::io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, NotFound, UnexpectedEof};
+    const CANNOT_CONNECT_NOW: &str = "57P03";
+    match try_to_start(server, "false", &[]).await {
+        Err(LoginError::Io(why))
+            if matches!(why.kind(), ConnectionRefused | NotFound | ConnectionReset | BrokenPipe | UnexpectedEof) =>
+        {
+            Ok(None)
+        }
+        Err(LoginError::Refused(fields)) if Refusal::from_fields(&fields).code == CANNOT_CONNECT_NOW => Ok(None),
+        outcome => outcome.map(Some).map_err(interruption),
+    }
+}
+
+fn interruption(failure: LoginError) -> Interruption {
+    match failure {
         LoginError::Refused(fields) => Refusal::from_fields(&fields).into(),
         LoginError::Setup(advice) => Interruption::Setup(advice),
         other => Interruption::Reconnect(format!("cannot connect: {other}")),
-    })?;
+    }
+}
+
+async fn try_to_start(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection, LoginError> {
+    let options = without_settings(server.options(), kept);
+    let startup = SETTINGS.into_iter().filter(|(name, _)| !kept.contains(name)).chain([("replication", replication)]);
+    let startup = startup.chain((!server.options().is_empty()).then_some(("options", options.as_str())));
+    let session = server.log_in(&startup.collect::<Vec<_>>()).await?;
     let mut connection = Connection::over(session.socket);
     connection.link = Some(session.link);
     connection.tcp = session.tcp.filter(|_| replication == "database");

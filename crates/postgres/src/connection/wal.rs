@@ -100,7 +100,10 @@ pub(crate) async fn push(sql: &mut Connection, bytes: u64) -> Result<bool> {
 /// Whose WAL it is.
 pub(crate) struct Identity {
     pub system: u64,
+    /// On a standby, the one that it is replaying.
     pub timeline: u32,
+    /// How much of that timeline it has on its disk.
+    pub flushed: Lsn,
     pub database: String,
 }
 
@@ -114,8 +117,9 @@ pub(crate) async fn identify(replication: &mut Connection) -> Result<Identity> {
         other => other,
     })?;
     let identity = || {
-        let [system, timeline, _, database] = row.try_into().ok()?;
-        Some(Identity { system: system.parse().ok()?, timeline: timeline.parse().ok()?, database })
+        let [system, timeline, flushed, database] = row.try_into().ok()?;
+        let (system, timeline, flushed) = (system.parse().ok()?, timeline.parse().ok()?, flushed.parse().ok()?);
+        Some(Identity { system, timeline, flushed, database })
     };
     Ok(identity().ok_or(Malformed("it does not say which server it is"))?)
 }

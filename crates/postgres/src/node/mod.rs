@@ -22,6 +22,7 @@ mod front_end;
 mod full_disk;
 mod matched_snapshot;
 mod partner;
+mod positions;
 mod protections;
 mod recopy;
 mod release_gate;
@@ -247,7 +248,9 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
-            Phase::Streaming => self.status.late_standby.cause().or_else(|| self.status.slot.nears_servers_cap()),
+            Phase::Streaming => (self.status.late_standby.cause())
+                .or_else(|| self.status.slot.nears_servers_cap())
+                .or_else(|| self.status.promotions.cause()),
         };
         status.duty = match &followed {
             Some(_) => Some(Duty::Standby),

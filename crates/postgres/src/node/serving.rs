@@ -8,21 +8,18 @@
 //!
 //! A decoder that stands by leaves that choice, and every question for the source, to the active one.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_net::peer;
 use freshet_net::peer::{
-    Broken, Link, Message, ProgressReport, Question, Reach, Request, SILENCE_MAX, STALE_AFTER, Service, WhileBehind,
+    Broken, Link, Message, ProgressReport, Question, Request, SILENCE_MAX, STALE_AFTER, Service, WhileBehind,
 };
 use freshet_stream::{Stream, base_backup, lanes, role_names};
 use freshet_types::{Comparison, DatabaseId, Tip};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Node;
-use crate::connection::hosts;
-use crate::walsender::standby_lag::StandbyLag;
 
 /// How long replicas must have asked in vain before the source is troubled. A donor may be restarting.
 const BASE_BACKUP_PATIENCE: Duration = Duration::from_secs(10);
@@ -85,28 +82,7 @@ impl Service for Node {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
-            Request::Position { reach: Reach::History, .. } => {
-                link.sender.send(&Message::Tip(self.confirm_history().await?)).await
-            }
-            Request::Position { tip, reach, .. } => {
-                let mut caught_up = pin!(self.catch_up_with(Instant::now(), reach));
-                // A new question would have a later moment, which a steady lag would never reach either.
-                loop {
-                    if self.has_gone_on_without(&stream()?, tip) {
-                        return Err(Broken::Overruled(self.timeline().unwrap_or_default()));
-                    }
-                    if let Ok(outcome) = timeout(STALE_AFTER, &mut caught_up).await {
-                        break outcome?;
-                    }
-                    if self.status.proved_term.lock().is_none() {
-                        return Err(Broken::behind_the_source());
-                    }
-                    link.sender.send(&Message::Ping).await?;
-                }
-                let stream = stream()?;
-                let released = *stream.watch_released().borrow();
-                link.sender.send(&Message::Tip(stream.tip_at(released))).await
-            }
+            Request::Position { tip, reach, .. } => self.send_position(stream, tip, reach, link).await,
             Request::Watch { tip, .. } => {
                 let doubt_arises = self.withdrawals.doubt_arises.notified();
                 if let Some(report) = self.report_a_doubt(tip) {
@@ -135,34 +111,6 @@ impl Service for Node {
 }
 
 impl Node {
-    /// Returns once every commit from before this moment has been released.
-    async fn catch_up_with(&self, moment: Instant, reach: Reach) -> Result<(), Broken> {
-        let (mut current_at, mut standby) = (self.current_at.subscribe(), self.status.slot.standby_lag.subscribe());
-        self.status.slot.want_probe();
-        let _ = current_at.wait_for(|&at| at >= Some(moment)).await;
-        let is_standby = standby.borrow().is_some();
-        let asks_primary = is_standby
-            && match reach {
-                Reach::Source | Reach::History => false,
-                Reach::Primary if self.source.server.hosts().len() == 1 => {
-                    return Err(Broken::Peer("the source is a standby, whose lag only its primary can tell; name that in the decoder's URL too".into()));
-                }
-                Reach::Primary => true,
-                Reach::NamedPrimary => {
-                    self.source.server.hosts().len() > 1 && !hosts::are_all_standbys(&self.source).await
-                }
-            };
-        if asks_primary {
-            // A host that has never answered may be no primary, and must not keep every replica from starting.
-            let through =
-                |lag: StandbyLag| if reach == Reach::Primary { lag.proved_through } else { lag.reckoned_through };
-            let _ = standby.wait_for(|lag| lag.is_none_or(|lag| through(lag) >= Some(moment))).await;
-            let replayed_by = Instant::now();
-            let _ = current_at.wait_for(|&at| at >= Some(replayed_by)).await;
-        }
-        Ok(())
-    }
-
     /// While our own term lasts nobody has more of the log than we, so a tip beyond ours is of a lost history too.
     pub(super) fn has_gone_on_without(&self, stream: &Stream, theirs: Tip) -> bool {
         let ours = stream.tip();

@@ -12,16 +12,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_env::Moment;
-use freshet_net::peer::{Broken, STALE_AFTER, Vouch};
+use freshet_net::peer::Vouch;
 use freshet_stream::Stream;
 use freshet_types::{Lsn, Tip};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
-use crate::connection::hosts;
 use crate::session::has_all_shown;
 use crate::session::standbys_primary::{self, Standing};
-use crate::walsender::standby_lag::StandbyLag;
 
 /// How often a session's probes are turned into a vouch.
 const PROBED_PERIOD: Duration = Duration::from_millis(200);
@@ -47,33 +45,6 @@ impl Node {
             vouch.terms.retain(|term| term.start >= withdrawn.lsn);
         }
         Some(vouch)
-    }
-
-    /// A position from which the stream's places in the WAL are those of the server as it runs after this call.
-    ///
-    /// On a server that has restarted, that is where the session first caught up, and not where it began. A restore
-    /// may lose no commit, and yet put new ones where the stream had passed already.
-    ///
-    /// [`Broken::TooOld`] says that nobody can ever be asked, so that the wait should fail at once.
-    pub(super) async fn confirm_history(&self) -> Result<Tip, Broken> {
-        let position = self.status.first_current.lock().ok_or_else(Broken::behind_the_source)?;
-        let (asked, mut standby) = (Instant::now(), self.status.slot.standby_lag.subscribe());
-        let confirming = async {
-            self.status.slot.want_probe();
-            self.status.promotions.rule_out().await;
-            // A promotion ends the session, which takes back what its probes have found.
-            self.status.slot.await_probe_after(asked).await;
-            // A standby runs on when its primary is restored, so only that can confirm anything.
-            if standby.borrow().is_some() && hosts::names_no_primary(&self.source) {
-                return Err(Broken::TooOld("the source is a standby, and the decoder's URL names no primary".into()));
-            }
-            let is_followed = |lag: StandbyLag| lag.followed_at >= Some(asked);
-            let _ = standby.wait_for(|lag| lag.is_none_or(is_followed)).await;
-            Ok(())
-        };
-        let is_held = timeout(STALE_AFTER, confirming).await.ok().transpose()?.is_some();
-        let is_same_session = *self.status.first_current.lock() == Some(position);
-        if is_held && is_same_session { Ok(position) } else { Err(Broken::behind_the_source()) }
     }
 
     async fn vouch_by_probes(&self, stream: &Stream) -> Infallible {

@@ -33,10 +33,10 @@ impl Translation<'_> {
         changed_settings: mpsc::Receiver<DatabaseSettings>,
         mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
-        let (session, mailbox, passed) = (self.session, self.mailbox, self.translator.log.source_position().passed);
+        let (session, mailbox, position) = (self.session, self.mailbox, self.translator.log.source_position());
         let Session { source, status, has_failed_over, .. } = session;
         tokio::select! {
-            never = mailbox.receipts.run(source, &status.slot, passed, &mailbox.filled, *has_failed_over) => match never {},
+            never = mailbox.receipts.run(source, &status.slot, position, &mailbox.filled, *has_failed_over) => match never {},
             ended = self.follow(feed, arrived, probed, changed_settings, mirrored) => ended,
         }
     }

@@ -334,7 +334,7 @@ pub(crate) async fn keep_in_use(sql: &mut Connection, source: &Source, holder: u
 
 /// Which database a replication connection is to, and on which timeline.
 pub(crate) async fn identify(connection: &mut Connection, source: &Source) -> Result<(DatabaseId, u32)> {
-    let wal::Identity { system, timeline, database: name } = wal::identify(connection).await?;
+    let wal::Identity { system, timeline, database: name, .. } = wal::identify(connection).await?;
     Ok((database_id(source, system, &name), timeline))
 }
 

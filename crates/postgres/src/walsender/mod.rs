@@ -7,6 +7,7 @@
 //! ends a session that the server's setting has come to name, and a position is reported only once it has looked since.
 
 pub(crate) mod gatherer;
+pub(crate) mod host_receipts;
 pub(crate) mod long_defaults;
 mod pacing;
 pub(crate) mod prober;

@@ -23,6 +23,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, hosts, in_time, wal};
+use crate::history::landmark;
 use crate::{Result, Source};
 
 const PERIOD: Duration = Duration::from_millis(50);
@@ -59,6 +60,8 @@ struct State {
     seemed_current_at: Option<Instant>,
     primary_answered_at: Option<Instant>,
     followed_at: Option<Instant>,
+    /// The standby has replayed a landmark of the primary that is being asked, in the present runs of both.
+    is_following: bool,
     standby_start: Option<String>,
     replayed: Lsn,
     /// How far it has received, and since when.
@@ -83,6 +86,7 @@ impl Marks {
         let (replayed, received) = (Lsn::ZERO, (Lsn::ZERO, Instant::now()));
         Marks(Mutex::new(State {
             followed_at: None,
+            is_following: false,
             standby_start: None,
             replayed,
             ahead,
@@ -122,13 +126,15 @@ impl Marks {
     }
 
     /// Returns if that is on another timeline than the one we follow, or has been put back to before the
-    /// standby. Its places would then mean nothing.
+    /// standby, or once its address leads to another server. Its places would then mean nothing.
     async fn ask_one_primary(&self, source: &Source) -> Result<()> {
-        let mut primary = hosts::connect_to_primary(&source.server).await?;
+        let (host, mut primary) = hosts::visit_primary(&source.server).await?;
         let query = format!("SELECT json_build_array({}, {}, {})", wal::INSERTED, wal::FLUSHED, wal::PRIMARYS_TIMELINE);
         let (segment_bytes, mut last_end) = (wal::segment_bytes(&mut primary).await?, Lsn::ZERO);
         let start = primary.server_start().await?;
-        let connected = Instant::now();
+        let starts = Some((start.clone(), self.0.lock().standby_start.clone().unwrap_or_default()));
+        let (mut left, mut is_refuted) = (None, false);
+        self.0.lock().is_following = *source.seen.followed_starts.lock() == starts;
         loop {
             let (asked, replayed) = (Instant::now(), self.0.lock().replayed);
             let (inserted, flushed, timeline): (String, String, Option<u32>) = primary.ask(&query).await?;
@@ -137,25 +143,31 @@ impl Marks {
                 *source.seen.followed_starts.lock() = None;
                 return Ok(());
             }
+            if source.seen.has_left(&host, &start) {
+                return Ok(());
+            }
+            // The standby may follow another server of this timeline, or refuse a restored primary's
+            // WAL. Only a landmark tells that from following this one, since the places are the same.
+            if !self.0.lock().is_following && !is_refuted {
+                match &left {
+                    None => left = Some(landmark::leave(&mut primary).await?),
+                    Some(left) if left.lsn < replayed => {
+                        let mut standby = Connection::for_sql(&source.server).await?;
+                        is_refuted = landmark::look_for(&mut standby, left).await? != Some(true);
+                        standby.close().await;
+                        self.0.lock().is_following = !is_refuted;
+                        *source.seen.followed_starts.lock() = starts.clone().filter(|_| !is_refuted);
+                    }
+                    Some(_) => {}
+                }
+            }
             // A standby is sent only what is flushed, and an open transaction's last records may not be for long.
             if flushed.parse::<Lsn>()? < last_end {
                 in_time(wal::push(&mut primary, 0)).await?;
             }
             last_end = wal::end_of_last_record(inserted.parse()?, segment_bytes);
-            self.0.lock().add(last_end, asked);
-            self.note_following(source, &start, connected, asked);
+            self.0.lock().add_of_primary(last_end, asked);
             sleep(PERIOD).await;
-        }
-    }
-
-    /// The standby follows the primary once it has replayed a mark from this connection, or from an earlier one in the
-    /// same runs of both servers. Receiving proves nothing: a restored primary's WAL is refused only in replay.
-    fn note_following(&self, source: &Source, primary_start: &str, connected: Instant, asked: Instant) {
-        let (mut state, mut followed) = (self.0.lock(), source.seen.followed_starts.lock());
-        let Some(standby_start) = state.standby_start.clone() else { return };
-        let starts = Some((primary_start.to_owned(), standby_start));
-        if state.proved_through >= Some(connected) || *followed == starts {
-            (*followed, state.followed_at) = (starts, Some(asked));
         }
     }
 }
@@ -166,6 +178,11 @@ impl State {
         if self.primary_answered_at.replace(asked).is_none() {
             self.ahead.clear();
         }
+    }
+
+    fn add_of_primary(&mut self, end: Lsn, asked: Instant) {
+        self.add(end, asked);
+        self.followed_at = self.followed_at.max(self.is_following.then_some(asked));
     }
 
     /// A place before the last is no mark: a keepalive has only how far its sender has come.
@@ -196,7 +213,8 @@ impl State {
                 self.seemed_current_at = Some(asked);
             }
         }
-        while let Some((_, at)) = self.ahead.pop_front_if(|&mut (end, _)| end <= replayed) {
+        let do_marks_count = self.is_following || self.primary_answered_at.is_none();
+        while let Some((_, at)) = self.ahead.pop_front_if(|&mut (end, _)| do_marks_count && end <= replayed) {
             self.reckoned_through = self.reckoned_through.max(Some(at));
             self.proved_through = self.proved_through.max(self.primary_answered_at.and(Some(at)));
         }

@@ -1,15 +1,18 @@
 //! Holds commits back until the URL's standbys have received them, so that a failover to one loses
-//! nothing that replicas have shown. Each standby is asked itself, since the primary tells that
-//! only to privileged users.
+//! nothing that replicas have shown. Each standby [is asked itself](super::host_receipts), since the
+//! primary tells that only to privileged users.
 //!
 //! Invariant: the stream passes no place that an *awaited* standby lacks, and a standby is given up
 //! only on the word of a primary that lives. A dead machine sends no reset. Its standby then stands
 //! still, and is about to be promoted, so what that lacks must never show.
 //!
-//! | An awaited standby is given up once | And the primary |
+//! A session begins by awaiting every other host that no earlier one has given up. The log tells of
+//! each that is given up.
+//!
+//! | An awaited host is given up once | And the primary |
 //! |---|---|
 //! | it has owed something for `--standby-patience` | has answered a question from after that |
-//! | it refuses or drops our connection | says that it has no sender for it |
+//! | nobody takes logins there | says that it has no sender for it |
 //! | it is the primary that a failover has just replaced, and has yet to answer | says the same |
 //!
 //! Progress does not extend the patience, or a job's WAL on a thin link would hold up every later
@@ -22,25 +25,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::sql_client::Server;
-use freshet_types::Lsn;
-use futures::future::join_all;
+use freshet_types::{Lsn, SourcePosition};
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use postgres_protocol::escape::escape_literal;
-use serde::Deserialize;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::{info, warn};
 
+use super::host_receipts::{HostReceipts, OTHER_SENDERS, Receipt, ask_through};
 use super::prober::SlotStatus;
-use crate::connection::{Connection, hosts};
-use crate::{Result, Source};
+use crate::connection::Connection;
+use crate::connection::hosts::{self, Occupant};
+use crate::Source;
 
+const AWAY: &str = "is away or behind";
 const LAG_NOTABLE: Duration = Duration::from_millis(500);
 /// `status` names a late standby for this long.
 const NAMED_FOR: Duration = Duration::from_secs(5);
-/// A session waits this long for a host's first answer.
-const FIRST_PATIENCE: Duration = Duration::from_secs(2);
-/// It waits only this long for a replaced primary to which the new one sends nothing.
+/// A session waits only this long for a replaced primary to which the new one sends nothing.
 const LOST_PRIMARY_PATIENCE: Duration = Duration::from_millis(100);
 /// Between two questions to a standby that owes something. It grows with the wait.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
@@ -70,8 +73,13 @@ impl LateStandby {
         Some(format!("commits wait until the standby {host} has received them; see to it, or take it out of the URL"))
     }
 
-    fn note(&self, host: &Server) {
-        *self.0.lock() = Some((host.to_string(), Instant::now()));
+    /// For a standby that has owed something `since` then.
+    async fn keep_naming(&self, host: &Server, since: Instant) -> Infallible {
+        sleep_until(since + LAG_NOTABLE).await;
+        loop {
+            *self.0.lock() = Some((host.to_string(), Instant::now()));
+            sleep(IDLE_PAUSE).await;
+        }
     }
 
     fn forget(&self, host: &Server) {
@@ -89,49 +97,53 @@ impl StandbyReceipts {
         flushed.min(*granted)
     }
 
-    /// Whether the primary says that it sends nothing to the standby with this `slot`. Without one, an
-    /// ordinary user cannot tell whose a sender is, but can see that they are too few.
-    async fn lacks_a_sender(&self, source: &Source, kept: &mut Option<Connection>, slot: &str) -> Result<bool> {
-        let awaited = self.received.lock().iter().flatten().count();
-        let query = format!(
-            "SELECT to_json(NOT pg_is_in_recovery() AND coalesce(
-                 (SELECT NOT active FROM pg_replication_slots WHERE slot_name = {}),
-                 (SELECT count(*) FROM pg_stat_replication WHERE application_name <> 'freshet') < {awaited}))",
-            escape_literal(slot)
-        );
-        ask_through(kept, &source.server, &query).await
+    /// Waits until the stream wants to go beyond `place`, and returns how far.
+    async fn wanted_beyond(&self, place: Lsn) -> Lsn {
+        *self.wanted.subscribe().wait_for(|&wanted| wanted > place).await.expect("we hold the sender")
     }
 
-    /// Keeps asking the hosts beside the source's. From this call on, the stream stays at what it
-    /// has `passed` until they have answered. `moved` is notified whenever more may be granted.
+    /// Whether the primary says that it sends nothing to the standby with this `slot`. Without one, an
+    /// ordinary user cannot tell whose a sender is, but can see that they are fewer than the `senders`
+    /// that it had beside that standby, or else than the hosts that are awaited.
+    async fn lacks_a_sender(
+        &self,
+        source: &Source,
+        kept: &mut Option<Connection>,
+        slot: &str,
+        senders: Option<usize>,
+    ) -> bool {
+        let expected = senders.unwrap_or_else(|| self.received.lock().iter().flatten().count()).max(1);
+        let query = format!(
+            "SELECT to_json(NOT pg_is_in_recovery() AND coalesce(
+                 (SELECT NOT active FROM pg_replication_slots WHERE slot_name = {}), {OTHER_SENDERS} < {expected}))",
+            escape_literal(slot)
+        );
+        ask_through(kept, &source.server, &query).await.unwrap_or(false)
+    }
+
+    /// Keeps asking the hosts beside the source's. From this call on, the stream stays at its
+    /// `position` until they have answered. `moved` is notified whenever more may be granted.
     /// `has_failed_over` says that the last session read an earlier timeline.
     pub fn run(
         &self,
         source: &Source,
         slot: &SlotStatus,
-        passed: Lsn,
+        position: SourcePosition,
         moved: &Notify,
         has_failed_over: bool,
     ) -> impl Future<Output = Infallible> {
-        let hosts = hosts::others(&source.server);
+        let (hosts, SourcePosition { passed, timeline, .. }) = (hosts::others(&source.server), position);
         (*self.received.lock(), *self.granted.lock()) = (vec![Some(passed); hosts.len()], passed);
+        source.seen.given_up.lock().remove(&source.server.to_string());
         async move {
             let watch = |(place, host)| {
-                Watch { receipts: self, source, slot, moved, host, place, sql: None }.run(has_failed_over)
+                let asked = HostReceipts::new(source, timeline, host);
+                Watch { receipts: self, source, slot, moved, place, asked, why: AWAY.into() }.run(timeline, has_failed_over)
             };
             join_all(hosts.into_iter().enumerate().map(watch)).await;
             std::future::pending().await
         }
     }
-}
-
-/// What a standby says of itself.
-#[derive(Deserialize)]
-struct Receipt {
-    /// The bytes of WAL that it has on its disk.
-    received: u64,
-    /// The physical slot through which it streams, or nothing.
-    slot: String,
 }
 
 /// Follows the receipts of one other host.
@@ -140,65 +152,62 @@ struct Watch<'a> {
     source: &'a Source,
     slot: &'a SlotStatus,
     moved: &'a Notify,
-    host: Server,
     /// The host's index in [`StandbyReceipts::received`].
     place: usize,
-    /// Kept only while the host answers.
-    sql: Option<Connection>,
+    asked: HostReceipts<'a>,
+    /// What is wrong with the host, should it be given up.
+    why: String,
+}
+
+/// Why commits cease to wait for a host.
+enum Release {
+    GivenUp,
+    IsNoStandby,
 }
 
 impl Watch<'_> {
-    async fn run(mut self, has_failed_over: bool) -> Infallible {
-        const RISK: &str = "a failover to it would lose some that replicas show";
-        let (receipts, patience) = (self.receipts, self.source.standby_patience);
-        // The places that the stream has lately wanted to pass. A standby that has reached one is
-        // awaited. They last for less than the patience, so that it then stays awaited.
-        let mut recent = VecDeque::from([(*receipts.granted.lock(), Instant::now())]);
-        let mut answer = self.first_answer(has_failed_over).await;
-        let mut is_first = true;
+    async fn run(mut self, timeline: u32, has_failed_over: bool) -> Infallible {
+        let (seen, name) = (&self.source.seen, self.asked.host.to_string());
+        let is_lost_primary = has_failed_over && hosts::is_replaced(&self.asked.host, seen, timeline).await;
+        // The primary of a followed standby has all that this has.
+        let is_its_primary = self.slot.standby_lag.borrow().is_some() && seen.standbys.lock().get(&name) == Some(&false);
+        let is_spared = self.source.standby_patience.is_some() && (is_its_primary || seen.given_up.lock().contains(&name));
+        let mut release = match is_spared {
+            true => None,
+            false => Some(self.keep_awaiting(None, is_lost_primary).await),
+        };
         loop {
-            recent.retain(|&(_, at)| patience.is_some_and(|patience| at.elapsed() < patience.mul_f32(0.9)));
-            let is_near = |has| patience.is_none() || recent.iter().any(|&(place, _)| place <= has);
-            let is_silent = answer.is_none();
-            match answer.flatten() {
-                Some(receipt) if is_near(Lsn(receipt.received)) => {
-                    info!("commits wait until {} has received them", self.host);
-                    self.keep_awaiting(receipt).await;
-                    warn!("commits no longer wait for {}, which is away or behind; {RISK}", self.host);
-                    receipts.late.forget(&self.host);
-                    recent.clear();
-                }
-                Some(_) if is_first => warn!("commits do not wait yet for {}, which is behind; {RISK}", self.host),
-                _ => {}
+            if let Some(Release::GivenUp) = release {
+                let why = &self.why;
+                warn!("commits no longer wait for {name}, which {why}; a failover to it would lose some that replicas show");
+                seen.given_up.lock().insert(name.clone());
             }
-            // A host that has not answered in this session may be a standby.
-            if is_silent && patience.is_none() && receipts.received.lock()[self.place].is_some() {
-                receipts.late.note(&self.host);
-            } else {
-                self.note(None);
-            }
-            let wanted = *receipts.wanted.borrow();
-            recent.push_back((wanted.max(*receipts.granted.lock()), Instant::now()));
-            sleep(IDLE_PAUSE).await;
-            (answer, is_first) = (self.ask().await.ok(), false);
+            self.receipts.late.forget(&self.asked.host);
+            self.note(None);
+            let has = self.await_a_near_standby(release.is_none()).await;
+            seen.given_up.lock().remove(&name);
+            release = Some(self.keep_awaiting(Some(has), false).await);
         }
     }
 
-    /// `None` if the host is silent. After a failover the old primary mostly is, and is not worth the whole patience.
-    async fn first_answer(&mut self, has_failed_over: bool) -> Option<Option<Receipt>> {
-        let (source, receipts, host) = (self.source, self.receipts, self.host.clone());
-        let is_lost_primary = async {
-            sleep(LOST_PRIMARY_PATIENCE).await;
-            let latest = source.seen.note_timeline(None);
-            has_failed_over
-                && source.standby_patience.is_some()
-                && hosts::followed_on(&host, &source.seen).await.is_some_and(|timeline| timeline < latest)
-                && receipts.lacks_a_sender(source, &mut None, "").await.unwrap_or(false)
-        };
-        tokio::select! {
-            biased;
-            answer = timeout(FIRST_PATIENCE, self.ask()) => answer.ok()?.ok(),
-            true = is_lost_primary => None,
+    /// Returns the receipt of a standby that has reached a place which the stream has lately wanted
+    /// to pass. Those last for less than the patience, so that it then stays awaited.
+    async fn await_a_near_standby(&mut self, mut is_due: bool) -> Lsn {
+        let memory = self.source.standby_patience.expect("else no host is released").mul_f32(0.9);
+        let mut recent = VecDeque::<(Lsn, Instant)>::new();
+        loop {
+            let wanted = *self.receipts.wanted.borrow();
+            recent.push_back((wanted.max(*self.receipts.granted.lock()), Instant::now()));
+            if !std::mem::take(&mut is_due) {
+                sleep(IDLE_PAUSE).await;
+            }
+            let answer = self.asked.ask().await;
+            recent.retain(|&(_, at)| at.elapsed() < memory);
+            if let Ok(Receipt::Through(has)) = answer
+                && recent.iter().any(|&(place, _)| place <= has)
+            {
+                return has;
+            }
         }
     }
 
@@ -207,90 +216,83 @@ impl Watch<'_> {
         self.moved.notify_one();
     }
 
-    /// Holds the stream to the standby's receipts, and returns once that is given up.
-    async fn keep_awaiting(&mut self, mut last: Receipt) -> Option<Infallible> {
-        let (slot, patience) = (self.slot, self.source.standby_patience);
+    /// Holds the stream to the host's receipts, from its `first` if it has given one.
+    async fn keep_awaiting(&mut self, first: Option<Lsn>, is_lost_primary: bool) -> Release {
+        let (receipts, source, slot, host) = (self.receipts, self.source, self.slot, self.asked.host.clone());
+        let (mut receipt, mut has) = (first, first.unwrap_or(*receipts.granted.lock()));
+        let (mut has_answered, mut is_announced) = (first.is_some(), false);
         // The places that it has yet to reach, each with the time from which that was wanted.
         let mut owed = VecDeque::<(Lsn, Instant)>::new();
         loop {
-            let has = Lsn(last.received);
+            if receipt.is_some() && !std::mem::replace(&mut is_announced, true) {
+                info!("commits wait until {host} has received them");
+            }
             self.note(Some(has));
             owed.retain(|&(lsn, _)| lsn > has);
             // A standby that makes steady progress must not be asked without a pause either.
             if let Some(&(_, since)) = owed.front() {
                 sleep(pause_since(since)).await;
             }
-            let wanted = *self.receipts.wanted.subscribe().wait_for(|&wanted| wanted > has).await.ok()?;
-            // Only a patience bounds the queue, and only a patience needs more than its front.
-            if patience.is_some() || owed.is_empty() {
-                owed.push_back((wanted, Instant::now()));
-            }
-            let since = owed[0].1;
+            // Only the first question is asked before anything is owed.
+            let wanted = if has_answered { receipts.wanted_beyond(has).await } else { has };
             let overdue = async {
-                match patience.and_then(|patience| since.checked_add(patience)) {
-                    Some(deadline) => slot.hear_primary_after(deadline).await,
-                    None => std::future::pending().await,
+                if is_lost_primary && !has_answered && source.standby_patience.is_some() {
+                    sleep(LOST_PRIMARY_PATIENCE).await;
+                    if receipts.lacks_a_sender(source, &mut None, "", None).await {
+                        return;
+                    }
+                }
+                let wanted = receipts.wanted_beyond(has).await;
+                // Only a patience bounds the queue, and only a patience needs more than its front.
+                if source.standby_patience.is_some() || owed.is_empty() {
+                    owed.push_back((wanted, Instant::now()));
+                }
+                let since = owed[0].1;
+                let deadline = source.standby_patience.and_then(|patience| since.checked_add(patience));
+                tokio::select! {
+                    Some(()) = OptionFuture::from(deadline.map(|at| slot.hear_primary_after(at))) => {}
+                    never = receipts.late.keep_naming(&host, since) => match never {},
                 }
             };
-            tokio::select! {
+            let more = tokio::select! {
                 biased;
-                () = overdue => return None,
-                more = self.await_more(&last, since) => last = more?,
-            }
+                () = overdue => Err(Release::GivenUp),
+                more = self.await_more(is_announced.then_some(has)) => more,
+            };
+            receipt = match more {
+                Ok(received) => Some(received),
+                // With no patience a host that goes down must stop the stream, whatever it has been. So a
+                // primary too is asked each time, and its answer stands for what was wanted before that.
+                Err(Release::IsNoStandby) if source.standby_patience.is_none() => None,
+                Err(release) => return release,
+            };
+            (has, has_answered) = (receipt.unwrap_or(wanted), true);
         }
     }
 
-    /// Waits until the standby has more than at its `last` receipt. `None` if it has stopped.
-    async fn await_more(&mut self, last: &Receipt, owed_since: Instant) -> Option<Receipt> {
-        let (began, mut primary) = (Instant::now(), None);
+    /// Waits until the standby has more than it had at its `last` receipt, or until it has stopped.
+    async fn await_more(&mut self, last: Option<Lsn>) -> Result<Lsn, Release> {
+        let (began, mut primary, has_patience) = (Instant::now(), None, self.source.standby_patience.is_some());
         loop {
-            let answer = self.ask().await;
-            if owed_since.elapsed() > LAG_NOTABLE {
-                self.receipts.late.note(&self.host);
-            }
-            match answer {
-                Ok(Some(receipt)) if receipt.received > last.received => return Some(receipt),
-                Err(_)
-                    if self.source.standby_patience.is_some()
-                        && self
-                            .receipts
-                            .lacks_a_sender(self.source, &mut primary, &last.slot)
-                            .await
-                            .unwrap_or(false) =>
-                {
-                    return None;
+            self.why = AWAY.into();
+            match self.asked.ask().await {
+                Ok(Receipt::Through(has)) if Some(has) > last => return Ok(has),
+                Ok(Receipt::Through(_)) => {}
+                Ok(Receipt::NoStandby) => return Err(Release::IsNoStandby),
+                Ok(Receipt::Nothing(why)) => self.why = why,
+                Err(_) if has_patience && matches!(Occupant::at(&self.asked.host).await, Ok(None)) => {
+                    let HostReceipts { slot, senders, .. } = &self.asked;
+                    if self.receipts.lacks_a_sender(self.source, &mut primary, slot, *senders).await {
+                        return Err(Release::GivenUp);
+                    }
                 }
-                _ => {}
+                Err(_) => {}
             }
             sleep(pause_since(began)).await;
         }
-    }
-
-    /// `None` unless the host is a standby.
-    async fn ask(&mut self) -> Result<Option<Receipt>> {
-        const QUERY: &str = "SELECT json_build_object(
-                'received', greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0',
-                'slot', current_setting('primary_slot_name'))
-            WHERE pg_is_in_recovery()";
-        ask_through(&mut self.sql, &self.host, QUERY).await
     }
 }
 
 fn pause_since(since: Instant) -> Duration {
     (since.elapsed() / 2).clamp(PAUSE_MIN, PAUSE_MAX)
-}
-
-/// Logs in unless a connection has been `kept`, and keeps that only if the server answers.
-async fn ask_through<T: serde::de::DeserializeOwned>(
-    kept: &mut Option<Connection>,
-    server: &Server,
-    query: &str,
-) -> Result<T> {
-    let mut sql = match kept.take() {
-        Some(sql) => sql,
-        None => Connection::for_sql(server).await?,
-    };
-    let answer = sql.ask(query).await?;
-    *kept = Some(sql);
-    Ok(answer)
 }

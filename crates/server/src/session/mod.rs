@@ -321,6 +321,7 @@ impl<'a> Session<'a> {
         self.context.session.has_cursors = !self.context.session.in_transaction && self.has_held_cursors();
         self.context.session.allows_nested_loops = self.settings.now().allows_nested_loops();
         self.context.session.allows_index_scans = self.settings.now().allows_index_scans();
+        self.context.session.confirms_waits = self.settings.now().confirms_waits();
         self.context.session.max_staleness = self.settings.now().max_staleness();
         self.context.session.max_source_silence = self.settings.now().max_source_silence();
         let timeout = self.settings.now().statement_timeout().into_iter().chain(self.transaction_time_left()).min();

@@ -58,7 +58,7 @@ async fn followers_that_lack_a_file_of_an_open_spool_fetch_it_again() {
 }
 
 /// Only the restore's leap then keeps a wait from passing.
-const ASK_NOBODY: &str = "SET max_source_silence = 0";
+const ASK_NOBODY: &str = "SET confirm_waits = off";
 
 #[tokio::test]
 async fn wait_for_lsn_does_not_succeed_on_a_history_that_a_restore_has_left() {

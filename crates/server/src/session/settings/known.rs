@@ -58,6 +58,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("check_function_bodies", "on", ANY_SWITCH),
     reported("client_encoding", "UTF8", Checked(encoding)),
     setting("client_min_messages", "notice", Checked(|value| message_level(value).map(|_| value.to_ascii_lowercase()))),
+    setting("confirm_waits", "on", ANY_SWITCH),
     setting("cursor_tuple_fraction", "0.1", TUNING),
     reported("DateStyle", "ISO, MDY", Amended(date_style)),
     setting("default_table_access_method", "lsm", Nothing),

@@ -62,6 +62,7 @@ struct Values {
     log_min_duration: Option<Duration>,
     default_isolation: &'static str,
     default_read_only: bool,
+    confirms_waits: bool,
     allows_nested_loops: bool,
     allows_index_scans: bool,
     least_message: Option<Severity>,
@@ -224,6 +225,7 @@ impl Settings {
                 SERIALIZABLE => SERIALIZABLE,
                 level => isolation_level(level).expect(CHECKED),
             },
+            confirms_waits: switch(texts.get("confirm_waits")).expect(CHECKED),
             allows_nested_loops: switch(texts.get("enable_nestloop")).expect(CHECKED),
             allows_index_scans: switch(texts.get("enable_indexscan")).expect(CHECKED),
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
@@ -398,6 +400,11 @@ impl Settings {
 
     pub fn default_isolation(&self) -> &'static str {
         self.0.default_isolation
+    }
+
+    /// Whether a wait for a bare LSN has the source confirm its history.
+    pub fn confirms_waits(&self) -> bool {
+        self.0.confirms_waits
     }
 
     /// Whether a query may run as a short plan.

@@ -23,7 +23,7 @@ async fn a_wait_for_the_insert_position_ends_though_the_last_record_fills_its_pa
     let source = trio.postgres.connect().await;
     tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
     // With the primary in its URL, the decoder would write there. Without, a wait must ask nobody.
-    wait_at_the_ends_of_pages(&trio, "SET max_source_silence = 0").await;
+    wait_at_the_ends_of_pages(&trio, "SET confirm_waits = off").await;
 }
 
 async fn wait_at_the_ends_of_pages(trio: &Trio, setting: &str) {
@@ -88,7 +88,9 @@ async fn a_wait_does_not_pass_on_a_lost_history_while_the_decoder_is_down() {
     for reader in &readers {
         assert_eq!(sql(reader, &format!("{wait} WITH (TIMEOUT '300ms', NO_THROW)")).await, ["timeout"]);
     }
-    let unguarded = format!("SET max_source_silence = 0; {wait}");
+    let unbounded = format!("SET max_source_silence = 0; {wait} WITH (TIMEOUT '300ms', NO_THROW)");
+    assert_eq!(sql(&trio.replica.connect().await, &unbounded).await, ["timeout"], "no bound on silence skips the proof");
+    let unguarded = format!("SET confirm_waits = off; {wait}");
     assert_eq!(sql(&trio.replica.connect().await, &unguarded).await, ["success"], "the LSN has been given out twice");
 
     trio.decoder.start();

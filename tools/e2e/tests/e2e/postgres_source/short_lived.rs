@@ -112,7 +112,7 @@ async fn a_cast_whose_transaction_was_open_during_a_reading_of_a_standby_is_not_
         let make = format!("{}; SELECT pg_sleep(0.1)", CAST[0]);
         assert_real(&answers_of(&trio, [&make, CAST[1], CAST[2]]).await);
         // The URL names no primary, so a wait must ask nobody.
-        assert_waits_pass(&trio, "SET max_source_silence = 0").await;
+        assert_waits_pass(&trio, "SET confirm_waits = off").await;
     };
     tokio::select! {
         () = later_transactions => {}

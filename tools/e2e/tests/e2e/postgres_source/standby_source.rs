@@ -67,7 +67,7 @@ async fn assert_its_lag_counts(trio: &mut Trio, standby: &Postgres) {
     trio.replica.wait_until("shows the lag", |status| status.lag_seconds > Some(3.0)).await;
     let reader = trio.replica.connect().await;
     if !names_primary {
-        sql(&reader, "SET max_source_silence = 0").await;
+        sql(&reader, "SET confirm_waits = off").await;
     }
     let replayed = &sql(&on_standby, "SELECT pg_last_wal_replay_lsn()").await[0];
     assert_eq!(sql(&reader, &format!("WAIT FOR LSN '{replayed}'")).await, ["success"], "the catalog is in doubt");

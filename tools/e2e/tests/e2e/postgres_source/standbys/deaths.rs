@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use super::super::promises::{allow_for, wait_for_answer, wait_for_log};
 use super::super::{Trio, many_orders};
-use super::{another, flags_for, follow, servers};
+use super::{another, flags_for, follow, servers, with_patience};
 use crate::harness::link::{Link, State};
 use crate::harness::{Postgres, sql, wait_for};
 
@@ -86,11 +86,6 @@ async fn a_failover_that_loses_only_an_open_job_stops_no_replica() {
     assert!(!is_awaited(&trio));
     trio.postgres.die_in_silence();
     assert_goes_on(&mut trio, &mut standby, &link).await;
-}
-
-fn with_patience(mut flags: Vec<String>, patience: &str) -> Vec<String> {
-    flags.extend(["--standby-patience".into(), patience.into()]);
-    flags
 }
 
 /// The first streams through a slot, and the second through none.

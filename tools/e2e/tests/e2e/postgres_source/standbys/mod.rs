@@ -4,6 +4,7 @@ mod copies;
 mod deaths;
 mod freshness;
 mod overwrites;
+mod receipts;
 mod slots;
 mod slow_commits;
 mod successors;
@@ -46,6 +47,11 @@ fn flags_for(hosts: &[&Postgres], parameters: &str) -> Vec<String> {
     let url = format!("postgres://freshet@{hosts}/postgres{parameters}");
     let read: &[&str] = if reads_wal() { &["--read", "wal"] } else { &["--publication", "reports"] };
     ["--source", &url].iter().chain(read).map(|flag| flag.to_string()).collect()
+}
+
+fn with_patience(mut flags: Vec<String>, patience: &str) -> Vec<String> {
+    flags.extend(["--standby-patience".into(), patience.into()]);
+    flags
 }
 
 async fn follow(flags: Vec<String>, postgres: Postgres) -> Trio {

@@ -72,7 +72,7 @@ async fn a_wait_is_refused_while_the_url_names_no_primary_unless_the_session_ask
             let error = reader.simple_query("WAIT FOR LSN '0/1' WITH (NO_THROW)").await.unwrap_err();
             assert_eq!(error.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
             assert_mentions(&format!("{error:?}"), &["names no primary", "--source"]);
-            assert_eq!(sql(&reader, "SET max_source_silence = 0; WAIT FOR LSN '0/1'").await, ["success"]);
+            assert_eq!(sql(&reader, "SET confirm_waits = off; WAIT FOR LSN '0/1'").await, ["success"]);
         }
     };
     tokio::select! { () = story => {}, () = keep_writing(&writer) => unreachable!() }
