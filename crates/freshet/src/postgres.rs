@@ -142,7 +142,7 @@ impl PostgresArgs {
                 Read::Wal => Some(FrontEnd::Wal),
             },
             wal_bytes_max: self.max_source_wal.unwrap_or(ByteSize::gb(250)).as_u64(),
-            standby_patience: self.standby_patience.map_or(Some(Duration::from_secs(5)), |it| it.0),
+            standby_patience: self.standby_patience.map_or(Some(freshet_postgres::STANDBY_PATIENCE), |it| it.0),
             copy_readers: self.copy_readers,
             range_bytes_min: self.copy_range.as_u64(),
             selection,

@@ -55,6 +55,9 @@ pub use publication::identities::identity_statement;
 pub use slot::claim::check_is_free;
 pub use slot::remove;
 
+/// How long commits wait for a standby that lacks them, unless the operator says otherwise.
+pub const STANDBY_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// What to follow.
 #[derive(Clone)]
 pub struct Source {
@@ -123,6 +126,7 @@ pub struct Seen {
     occupants: parking_lot::Mutex<BTreeMap<String, connection::hosts::Occupant>>,
     /// The hosts for which commits no longer wait.
     given_up: parking_lot::Mutex<BTreeSet<String>>,
+    unnamed_standbys: parking_lot::Mutex<walsender::unnamed_standbys::Awaited>,
     /// The hosts that have been found with more WAL than their primary.
     standbys_ahead: parking_lot::Mutex<BTreeMap<String, walsender::host_receipts::Excess>>,
     /// Those of the catalog's former servers that have no slot of ours any more.

@@ -8,9 +8,9 @@ use freshet_net::sql_client::Server;
 use freshet_pgwal::Error;
 use freshet_pgwal::event::{Ending, Event};
 use freshet_pgwal::pages::Pages;
-use freshet_translate::lineage::{Landmark, Waymark};
+use freshet_translate::lineage::{Landmark, Lineage, Waymark};
 use freshet_translate::push_wal;
-use freshet_types::{CommitRecord, Lsn};
+use freshet_types::{CommitRecord, Lsn, SourcePosition, Timestamp};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -259,4 +259,12 @@ fn compare(ending: &Ending, commit: CommitRecord) -> Sighting {
 pub(super) fn end_of(message: &[u8]) -> Option<Lsn> {
     let (start, rest) = message.strip_prefix(b"w")?.split_first_chunk()?;
     Some(Lsn(u64::from_be_bytes(*start)) + rest.get(2 * size_of::<u64>()..)?.len() as u64)
+}
+
+/// Whether a server's `start`, in seconds since 1970, is later than the last commit that the stream knows of.
+pub(crate) fn has_restarted_since(start: &str, position: SourcePosition, lineage: &Lineage) -> bool {
+    let ours = Some(position.last_commit).filter(|commit| commit.has_time()).map(|commit| commit.time);
+    let latest = ours.max(lineage.waymark.map(|waymark| waymark.time)).unwrap_or(0);
+    let committed = Duration::from_micros(latest.saturating_add(Timestamp::POSTGRES_EPOCH.0));
+    start.parse().ok().is_none_or(|start: f64| start > committed.as_secs_f64())
 }

@@ -19,7 +19,8 @@
 //! | from the slot to where replay stands or stood | each record follows the last, and no commit is far older than an earlier one |
 //!
 //! Only the file in which replay stood can be overwritten, so each stretch is cut to its last file. That takes a second
-//! sender. A server that gives none, or no physical WAL, goes unchecked.
+//! sender, and a server may give none, or no physical WAL. If it has restarted since the last commit, an unread first
+//! stretch costs a copy. The second then goes unchecked, or every failover of such a server would cost one.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -55,11 +56,11 @@ pub(crate) async fn check(
         return Ok(());
     };
     let format = match wal::format(sql).await {
-        Ok(format) if last_commit::has_known_layout(sql).await? => format,
-        Ok(_) | Err(Interruption::Setup(_)) => return Ok(()),
+        Ok(format) => last_commit::has_known_layout(sql).await?.then_some(format),
+        Err(Interruption::Setup(_)) => None,
         Err(why) => return Err(why),
     };
-    let reader = Reader { server, timeline, format };
+    let reader = format.map(|format| Reader { server, timeline, format });
 
     let mut proved = position.last_commit.end.max(lineage.landmark.lsn);
     if let Some(spare) = lineage.spare_landmark.as_ref().filter(|spare| proved < confirmed.min(spare.lsn))
@@ -67,14 +68,25 @@ pub(crate) async fn check(
     {
         proved = spare.lsn;
     }
-    if server.pin() != Some(&lineage.server_start) {
-        let mut skipped = Skipped::new(catalog, format.database, proved..confirmed);
-        let is_read = reader.read(proved..confirmed, |record| skipped.take(record)).await?;
-        // A physical slot stands between two records, and before the changes of every open transaction.
-        if is_read && reads_wal && (skipped.is_end_spanned || !skipped.writers.is_empty()) {
-            return Err(contradiction(confirmed));
+    if let Some(start) = server.pin().filter(|&start| *start != lineage.server_start && proved < confirmed) {
+        let mut is_read = false;
+        if let Some(reader) = &reader {
+            let mut skipped = Skipped::new(catalog, reader.format.database, proved..confirmed);
+            is_read = reader.read(proved..confirmed, |record| skipped.take(record)).await?;
+            // A physical slot stands between two records, and before the changes of every open transaction.
+            if is_read && reads_wal && (skipped.is_end_spanned || !skipped.writers.is_empty()) {
+                return Err(contradiction(confirmed));
+            }
+        }
+        // Only a restart makes a standby replay what has been written over its WAL.
+        if !is_read && last_commit::has_restarted_since(start, position, lineage) {
+            return Err(Interruption::Recopy(format!(
+                "it has restarted, and its WAL before our slot at {confirmed} cannot be read, \
+                 so that may skip commits of a primary that was restored"
+            )));
         }
     }
+    let Some(reader) = reader else { return Ok(()) };
 
     let history = in_time(wal::history(sql, timeline)).await?;
     let switches = wal::ancestors(&history).filter(|&(ancestor, _)| ancestor >= position.timeline);

@@ -9,12 +9,12 @@
 use std::time::Duration;
 
 use freshet_translate::lineage::Lineage;
-use freshet_types::Timestamp;
 use tokio::time::timeout;
 
 use super::{SessionStatus, Shown};
 use crate::connection::hosts;
 use crate::history::Impression;
+use crate::history::last_commit::has_restarted_since;
 use crate::{Interruption, Source};
 
 /// A primary that takes longer to be found counts as away.
@@ -67,16 +67,8 @@ async fn inquire(source: &Source, status: &SessionStatus, shown: &Shown, lineage
             Standing::Lost
         }
         _ if *status.primary.borrow() == Standing::Lost => Standing::Lost,
-        _ if has_restarted_since(&start, shown, lineage) => Standing::Unproved,
+        _ if has_restarted_since(&start, shown.position, lineage) => Standing::Unproved,
         // A primary soon recycles the WAL that a delayed standby is replaying, and then proves nothing.
         _ => Standing::Sound,
     })
-}
-
-/// Whether the primary's `start`, in seconds since 1970, is later than the last commit that the stream knows of.
-fn has_restarted_since(start: &str, shown: &Shown, lineage: &Lineage) -> bool {
-    let ours = Some(shown.position.last_commit).filter(|commit| commit.has_time()).map(|commit| commit.time);
-    let latest = ours.max(lineage.waymark.map(|waymark| waymark.time)).unwrap_or(0);
-    let committed = Duration::from_micros(latest.saturating_add(Timestamp::POSTGRES_EPOCH.0));
-    start.parse().ok().is_none_or(|start: f64| start > committed.as_secs_f64())
 }

@@ -16,6 +16,7 @@ pub(crate) mod sender_room;
 pub(crate) mod standby_lag;
 pub(crate) mod standby_receipts;
 mod traffic;
+pub(crate) mod unnamed_standbys;
 pub(crate) mod xact_status;
 
 use std::collections::VecDeque;

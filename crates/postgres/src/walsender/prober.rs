@@ -13,11 +13,12 @@ use freshet_env::Env;
 use freshet_translate::SourceSnapshot;
 use freshet_types::{Lsn, Timestamp};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use tracing::warn;
 
 use super::sender_room::SenderRoom;
 use super::standby_lag::{Marks, StandbyLag};
+use super::unnamed_standbys::{Listings, Senders};
 use crate::catalog::SNAPSHOT;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time, wal};
@@ -72,6 +73,8 @@ pub(crate) struct SlotStatus {
     /// How far the WAL was flushed at the probe before the last.
     pub(super) flushed_earlier: AtomicU64,
     pub sender_room: SenderRoom,
+    /// Only if the URL has one host.
+    pub standbys: Listings,
     /// `None` unless its server is a standby.
     pub standby_lag: watch::Sender<Option<StandbyLag>>,
     /// It was ours at some moment after this.
@@ -191,6 +194,10 @@ async fn keep_probing(
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     let mut warned_at: Option<Instant> = None;
     let (mut sender_seen_at, mut flushed_then, mut busy_looks) = (Instant::now(), Lsn::ZERO, 0);
+    let (mut senders, lists_standbys) = (Senders::default(), holder.is_some() && source.server.hosts().len() == 1);
+    if lists_standbys {
+        senders.find(&mut sql, &slot.standbys).await?;
+    }
     loop {
         let (instant, mut time) = (Instant::now(), env.clock.now());
         if slot.standby_lag.borrow().is_some() {
@@ -223,6 +230,9 @@ async fn keep_probing(
                 sql.ask(&format!("SELECT json_build_array(EXISTS (SELECT FROM {waiting}), {cap})")).await?;
             slot.is_held_back.store(is_held_back, Relaxed);
             slot.servers_cap_bytes.store(cap_bytes, Relaxed);
+            if lists_standbys {
+                senders.find(&mut sql, &slot.standbys).await?;
+            }
             slot.sender_room.check(&mut sql, source, holder.unwrap_or(0)).await?;
             if let Some(holder) = holder.filter(|_| may_lose_idle_slot) {
                 slot::keep_in_use(&mut sql, source, holder).await?;
@@ -249,7 +259,15 @@ async fn keep_probing(
         }
 
         let until = Instant::now() + PERIOD;
-        while Instant::now() < until && timeout_at(until, slot.probe_wanted.notified()).await.is_ok() {
+        while Instant::now() < until {
+            tokio::select! {
+                () = sleep_until(until) => break,
+                () = slot.probe_wanted.notified() => {}
+                () = slot.standbys.wanted.notified() => {
+                    senders.list(&mut sql, &slot.standbys).await?;
+                    continue;
+                }
+            }
             // The earlier time is true too, and needs no new measure of a standby's lag.
             let asked = Instant::now();
             let Probed { probe, .. } = prober.ask(&mut sql, asked, time).await?;

@@ -1,6 +1,6 @@
 //! Holds commits back until the URL's standbys have received them, so that a failover to one loses
 //! nothing that replicas have shown. Each standby [is asked itself](super::host_receipts), since the
-//! primary tells that only to privileged users.
+//! primary tells less to an ordinary user. If the URL has one host, [that](super::unnamed_standbys) must do.
 //!
 //! Invariant: the stream passes no place that an *awaited* standby lacks, and a standby is given up
 //! only on the word of a primary that lives. A dead machine sends no reset. Its standby then stands
@@ -35,9 +35,10 @@ use tracing::{info, warn};
 
 use super::host_receipts::{HostReceipts, OTHER_SENDERS, Receipt, ask_through};
 use super::prober::SlotStatus;
+use super::unnamed_standbys::Listings;
 use crate::connection::Connection;
 use crate::connection::hosts::{self, Occupant};
-use crate::Source;
+use crate::{STANDBY_PATIENCE, Source};
 
 const AWAY: &str = "is away or behind";
 const LAG_NOTABLE: Duration = Duration::from_millis(500);
@@ -53,7 +54,7 @@ const IDLE_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct StandbyReceipts {
-    /// For each other host of the URL, how far it has received if it is awaited.
+    /// For each other host of the URL, or else for all unnamed standbys, how far it has received if it is awaited.
     received: Mutex<Vec<Option<Lsn>>>,
     /// How far the stream could go but for them.
     wanted: watch::Sender<Lsn>,
@@ -64,26 +65,37 @@ pub(crate) struct StandbyReceipts {
 
 /// The awaited standby that has last been notably late, and when.
 #[derive(Default)]
-pub(crate) struct LateStandby(Mutex<Option<(String, Instant)>>);
+pub(crate) struct LateStandby(Mutex<Option<Lateness>>);
+
+#[derive(Clone)]
+struct Lateness {
+    standby: String,
+    advice: &'static str,
+    at: Instant,
+}
 
 impl LateStandby {
     /// What `status` says of the late standby, if there was one just now.
     pub fn cause(&self) -> Option<String> {
-        let (host, _) = self.0.lock().clone().filter(|(_, at)| at.elapsed() < NAMED_FOR)?;
-        Some(format!("commits wait until the standby {host} has received them; see to it, or take it out of the URL"))
+        let Lateness { standby, advice, .. } = self.0.lock().clone().filter(|late| late.at.elapsed() < NAMED_FOR)?;
+        Some(format!("commits wait until the standby {standby} has received them; {advice}"))
+    }
+
+    fn note(&self, standby: &str, advice: &'static str) {
+        *self.0.lock() = Some(Lateness { standby: standby.into(), advice, at: Instant::now() });
     }
 
     /// For a standby that has owed something `since` then.
     async fn keep_naming(&self, host: &Server, since: Instant) -> Infallible {
         sleep_until(since + LAG_NOTABLE).await;
         loop {
-            *self.0.lock() = Some((host.to_string(), Instant::now()));
+            self.note(&host.to_string(), "see to it, or take it out of the URL");
             sleep(IDLE_PAUSE).await;
         }
     }
 
     fn forget(&self, host: &Server) {
-        self.0.lock().take_if(|(late, _)| *late == host.to_string());
+        self.0.lock().take_if(|late| late.standby == host.to_string());
     }
 }
 
@@ -133,15 +145,61 @@ impl StandbyReceipts {
         has_failed_over: bool,
     ) -> impl Future<Output = Infallible> {
         let (hosts, SourcePosition { passed, timeline, .. }) = (hosts::others(&source.server), position);
-        (*self.received.lock(), *self.granted.lock()) = (vec![Some(passed); hosts.len()], passed);
+        (*self.received.lock(), *self.granted.lock()) = (vec![Some(passed); hosts.len().max(1)], passed);
         source.seen.given_up.lock().remove(&source.server.to_string());
         async move {
+            if hosts.is_empty() {
+                return self.await_unnamed(source, &slot.standbys, position, moved).await;
+            }
             let watch = |(place, host)| {
                 let asked = HostReceipts::new(source, timeline, host);
                 Watch { receipts: self, source, slot, moved, place, asked, why: AWAY.into() }.run(timeline, has_failed_over)
             };
             join_all(hosts.into_iter().enumerate().map(watch)).await;
             std::future::pending().await
+        }
+    }
+
+    /// Holds the stream to the standbys that the primary lists.
+    async fn await_unnamed(
+        &self,
+        source: &Source,
+        listings: &Listings,
+        position: SourcePosition,
+        moved: &Notify,
+    ) -> Infallible {
+        // Nothing tells whether one that has gone will ever be back, so none is awaited for ever.
+        let (awaited, patience) = (&source.seen.unnamed_standbys, source.standby_patience.unwrap_or(STANDBY_PATIENCE));
+        awaited.lock().begin(position.timeline, position.passed, Instant::now());
+        let mut is_first = true;
+        loop {
+            let wanted = *self.wanted.borrow();
+            awaited.lock().want(wanted, Instant::now());
+            let (listing, last) = (listings.next(), awaited.lock().last());
+            let owing = async {
+                match last {
+                    _ if is_first => {}
+                    Some((_, has, _)) => {
+                        let wanted = self.wanted_beyond(has).await;
+                        awaited.lock().want(wanted, Instant::now());
+                    }
+                    None => std::future::pending().await,
+                }
+                listings.wanted.notify_one();
+                std::future::pending().await
+            };
+            let listing = tokio::select! { listing = listing => listing, never = owing => never };
+            awaited.lock().take(listing, patience);
+            let last = awaited.lock().last();
+            self.received.lock()[0] = last.as_ref().map(|&(_, has, _)| has);
+            moved.notify_one();
+            is_first = false;
+            if let Some((name, _, Some(since))) = last {
+                if since.elapsed() > LAG_NOTABLE {
+                    self.late.note(&name, "see to it, or lower --standby-patience");
+                }
+                sleep(pause_since(since)).await;
+            }
         }
     }
 }
