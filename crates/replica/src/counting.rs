@@ -2,7 +2,7 @@
 //! each table that does not add up. Its answer is a new copy, which ends the table's id.
 //!
 //! A table that has just been copied, or whose key's index has changed, is counted at once. Those
-//! that have merely had inserts take turns, in a fiftieth of one core's time.
+//! that have merely been written take turns, in a fiftieth of one core's time.
 
 use std::convert::Infallible;
 use std::sync::Arc;

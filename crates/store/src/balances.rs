@@ -5,15 +5,15 @@
 //! together, and restarts and base backups need nothing more.
 //!
 //! ```text
-//!           Copied             a count agrees               an insert
+//!           Copied             a count agrees                a write
 //! Filling ─────────→ Uncounted ──────────────→ Counted ←──────────────→ Written ─ Recount → Suspect
 //!                                                         a count agrees
 //! ```
 //!
 //! A count that disagrees makes any table `Wrong`, for as long as it has its id.
 //!
-//! A commit costs an addition for each insert and delete, and a snapshot one row for each table
-//! that has had any. A query costs one atomic load, unless some table is [guarded](Standing::is_guarded).
+//! A commit costs a search for each insert, delete and run of updates, and a snapshot one row for each table
+//! whose balance or standing has changed. A query costs one atomic load, unless some table is [guarded](Standing::is_guarded).
 
 use std::collections::BTreeSet;
 use std::mem::{replace, take};
@@ -36,9 +36,9 @@ pub enum Standing {
     Filling = 0,
     /// It has been copied. Nobody may read it before a count.
     Uncounted = 1,
-    /// They did at the last count, and no row has been inserted since.
+    /// They did at the last count, and nothing has been written since.
     Counted = 2,
-    /// Rows have been inserted since the last count.
+    /// It has been written since the last count. Writes are blind, so even an update may have added a row.
     Written = 3,
     /// The same, and the index of its key has changed. It is counted next.
     Suspect = 4,
@@ -79,8 +79,8 @@ impl Balance {
 
 struct Account {
     balance: Balance,
-    /// The last commit that has inserted a row, or a later one.
-    inserted_at: Lsn,
+    /// The last commit that has written the table, or a later one.
+    written_at: Lsn,
     /// The last change of its key's index. A count from before that leaves it suspect.
     suspected_at: Lsn,
     /// Where the id went out of use. A guard stays for as long as an earlier snapshot is held.
@@ -135,11 +135,12 @@ impl Balances {
         if accounts.by_table.is_empty() {
             return Ok(());
         }
+        let mut last = None;
         for change in positioned(Lsn::ZERO, changes) {
             let (_, Change { op, table, .. }) = change?;
             let net = balance::net_of(op);
-            if net != 0 {
-                accounts.add(table, net, (net > 0).then_some(at));
+            if last.replace(table) != Some(table) || net != 0 {
+                accounts.add(table, net, at);
             }
         }
         Ok(())
@@ -206,7 +207,7 @@ impl Balances {
             let standing = match account.balance.standing {
                 Standing::Wrong => Standing::Wrong,
                 _ if !adds_up => Standing::Wrong,
-                _ if account.inserted_at <= lsn => Standing::Counted,
+                _ if account.written_at <= lsn => Standing::Counted,
                 Standing::Suspect if lsn < account.suspected_at => Standing::Suspect,
                 _ => Standing::Written,
             };
@@ -237,22 +238,20 @@ impl Balances {
 
 impl Account {
     fn new(balance: Balance, at: Lsn) -> Account {
-        Account { balance, inserted_at: at, suspected_at: at, closed_at: None, is_unstored: false }
+        Account { balance, written_at: at, suspected_at: at, closed_at: None, is_unstored: false }
     }
 }
 
 impl Accounts {
     #[inline]
-    fn add(&mut self, table: TableId, net: i64, inserted_at: Option<Lsn>) {
+    fn add(&mut self, table: TableId, net: i64, at: Lsn) {
         let Some(account) = self.by_table.get_mut(&table) else { return };
-        account.balance.rows += net;
-        if let Some(at) = inserted_at {
-            account.inserted_at = at;
-            if account.balance.standing == Standing::Counted {
-                account.balance.standing = Standing::Written;
-            }
+        (account.balance.rows, account.written_at) = (account.balance.rows + net, at);
+        let was_counted = account.balance.standing == Standing::Counted;
+        if was_counted {
+            account.balance.standing = Standing::Written;
         }
-        if !replace(&mut account.is_unstored, true) {
+        if (net != 0 || was_counted) && !replace(&mut account.is_unstored, true) {
             self.unstored.insert(table);
         }
     }
@@ -265,9 +264,9 @@ impl Accounts {
                 self.set(table, standing);
             }
             (_, None) => {}
-            (Entry::Add(net), _) => self.add(table, net, Some(at)),
+            (Entry::Add(net), _) => self.add(table, net, at),
             (Entry::Copied { .. }, _) => self.set(table, Standing::Uncounted),
-            // Without an insert no key can have been repeated.
+            // Without a write no key can have been repeated.
             (Entry::Recount, Some(account)) => {
                 account.suspected_at = at;
                 if account.balance.standing == Standing::Written {

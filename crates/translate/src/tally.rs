@@ -88,16 +88,15 @@ impl Tally {
     }
 }
 
-/// For each table in which the changes insert or delete, by how many rows it grows.
+/// For each table that the changes write, by how many rows it grows.
 fn nets(changes: &[u8]) -> BTreeMap<TableId, i64> {
     // Neighbours are mostly of one table, so they are summed before the map is searched.
     let (mut nets, mut last) = (BTreeMap::new(), None::<(TableId, i64)>);
     let mut add = |(table, net)| *nets.entry(table).or_default() += net;
     for (_, change) in positioned(Lsn::ZERO, changes).map(|change| change.expect("the changes were encoded here")) {
-        let net = balance::net_of(change.op);
-        if net != 0 && !change.table.is_catalog() {
+        if !change.table.is_catalog() {
             last.take_if(|(table, _)| *table != change.table).into_iter().for_each(&mut add);
-            last.get_or_insert((change.table, 0)).1 += net;
+            last.get_or_insert((change.table, 0)).1 += balance::net_of(change.op);
         }
     }
     last.into_iter().for_each(add);

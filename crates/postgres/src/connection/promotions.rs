@@ -95,8 +95,10 @@ impl PromotionWatch {
     /// pinned server leads to another. The hosts are awaited from this call on.
     pub fn run(&self, source: &Source, ours: u32) -> impl Future<Output = Result<Infallible>> {
         let hosts = Vec::from_iter([source.server.clone()].into_iter().chain(hosts::others(&source.server)));
-        let unseen = |host: &Server| Looks { name: host.to_string(), cleared_at: None, failure: None, is_replaced: false };
-        self.looks.send_replace(Some(SessionLooks { began: Instant::now(), hosts: hosts.iter().map(unseen).collect() }));
+        let unseen =
+            |host: &Server| Looks { name: host.to_string(), cleared_at: None, failure: None, is_replaced: false };
+        self.looks
+            .send_replace(Some(SessionLooks { began: Instant::now(), hosts: hosts.iter().map(unseen).collect() }));
         let watch = move |(place, host)| Box::pin(self.watch(source, place, host, ours));
         async move { select_all(hosts.into_iter().enumerate().map(watch)).await.0 }
     }
@@ -125,8 +127,14 @@ impl PromotionWatch {
                 Ok(Some((occupant, sql))) => {
                     check(&occupant)?;
                     let is_replaced = occupant.timeline.is_some_and(|timeline| timeline < ours);
-                    self.note(place, |it| (it.cleared_at, it.failure, it.is_replaced) = (Some(asked), None, is_replaced));
-                    if is_own { sql.close().await } else { kept = Some(sql) }
+                    self.note(place, |it| {
+                        (it.cleared_at, it.failure, it.is_replaced) = (Some(asked), None, is_replaced)
+                    });
+                    if is_own {
+                        sql.close().await
+                    } else {
+                        kept = Some(sql)
+                    }
                     limit.pause_after(asked).await;
                 }
                 missed => {

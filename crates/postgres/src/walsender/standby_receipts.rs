@@ -153,7 +153,8 @@ impl StandbyReceipts {
             }
             let watch = |(place, host)| {
                 let asked = HostReceipts::new(source, timeline, host);
-                Watch { receipts: self, source, slot, moved, place, asked, why: AWAY.into() }.run(timeline, has_failed_over)
+                Watch { receipts: self, source, slot, moved, place, asked, why: AWAY.into() }
+                    .run(timeline, has_failed_over)
             };
             join_all(hosts.into_iter().enumerate().map(watch)).await;
             std::future::pending().await
@@ -228,8 +229,10 @@ impl Watch<'_> {
         let (seen, name) = (&self.source.seen, self.asked.host.to_string());
         let is_lost_primary = has_failed_over && hosts::is_replaced(&self.asked.host, seen, timeline).await;
         // The primary of a followed standby has all that this has.
-        let is_its_primary = self.slot.standby_lag.borrow().is_some() && seen.standbys.lock().get(&name) == Some(&false);
-        let is_spared = self.source.standby_patience.is_some() && (is_its_primary || seen.given_up.lock().contains(&name));
+        let is_its_primary =
+            self.slot.standby_lag.borrow().is_some() && seen.standbys.lock().get(&name) == Some(&false);
+        let is_spared =
+            self.source.standby_patience.is_some() && (is_its_primary || seen.given_up.lock().contains(&name));
         let mut release = match is_spared {
             true => None,
             false => Some(self.keep_awaiting(None, is_lost_primary).await),
@@ -237,7 +240,9 @@ impl Watch<'_> {
         loop {
             if let Some(Release::GivenUp) = release {
                 let why = &self.why;
-                warn!("commits no longer wait for {name}, which {why}; a failover to it would lose some that replicas show");
+                warn!(
+                    "commits no longer wait for {name}, which {why}; a failover to it would lose some that replicas show"
+                );
                 seen.given_up.lock().insert(name.clone());
             }
             self.receipts.late.forget(&self.asked.host);

@@ -77,7 +77,8 @@ impl Senders {
             WHERE received IS NOT NULL";
         let asked = Instant::now();
         let by_sender: BTreeMap<u32, u64> = if self.0.is_empty() { BTreeMap::new() } else { sql.ask(QUERY).await? };
-        let received = self.0.iter().filter_map(|(pid, name)| Some((name.clone(), Lsn(*by_sender.get(pid)?)))).collect();
+        let received =
+            self.0.iter().filter_map(|(pid, name)| Some((name.clone(), Lsn(*by_sender.get(pid)?)))).collect();
         listings.latest.send_replace(Some(Listing { asked, received }));
         Ok(())
     }
@@ -118,7 +119,10 @@ impl Awaited {
         for (name, has) in received {
             if let Some(known) = self.received.get_mut(&name) {
                 *known = has;
-            } else if near.is_some_and(|&(near, _)| near <= has) && has.0 % SEGMENT_BYTES_MIN != 0 && !patience.is_zero() {
+            } else if near.is_some_and(|&(near, _)| near <= has)
+                && has.0 % SEGMENT_BYTES_MIN != 0
+                && !patience.is_zero()
+            {
                 info!("commits wait until the standby {name} has received them");
                 self.received.insert(name, has);
             }

@@ -3,7 +3,7 @@
 use freshet_store::{Standing, Store};
 use freshet_types::balance::Entry;
 use freshet_types::database::View;
-use freshet_types::{SqlResult, TableState};
+use freshet_types::{Change, Op, SqlResult, TableState};
 
 use crate::history::{History, ORDERS, define, insert};
 use crate::rig::on_both_engines;
@@ -45,5 +45,21 @@ fn a_reader_leaves_any_other_to_the_counter_and_can_then_use_its_snapshot() {
         let mut count = store.snapshot().count(ORDERS).unwrap().unwrap();
         while count.step() {}
         assert_eq!(read(&snapshot), Ok(()));
+    });
+}
+
+/// An update of a key that the store lacks adds a row, and a delete of one removes none.
+#[test]
+fn any_write_has_a_table_counted_again() {
+    on_both_engines(async |rig| {
+        let store = with_suspect_table(rig.create(), 10);
+        let (balances, at) = (store.balances(), store.snapshot().lsn());
+        for op in [Op::Update, Op::Delete] {
+            balances.add_entries(at, &[(ORDERS, Entry::Open { is_filling: false })]);
+            let mut changes = Vec::new();
+            Change { op, table: ORDERS, key: b"unknown", row: &[] }.encode(&mut changes);
+            balances.add_commit(at + 100, &changes).unwrap();
+            assert_eq!(balances.tables(Standing::Written), [ORDERS], "after {op:?}");
+        }
     });
 }

@@ -29,18 +29,25 @@ struct LapsedFile {
 }
 
 /// Whether this write is one by hand that lets rows go unchecked. No command changes `indisunique`, and those that drop
-/// an index make it invalid in an earlier step than unready.
-fn suspends_checks(old: &PgIndex, new: &PgIndex) -> bool {
-    old.indisunique != new.indisunique || old.indisunique && old.indisvalid && !new.indisready
+/// an index make it invalid in an earlier transaction than unready. `committed` is the catalog before this one.
+fn suspends_checks(old: &PgIndex, new: &PgIndex, committed: View) -> bool {
+    let was_valid = || {
+        let indexes = committed.of::<PgIndex>(old.indrelid);
+        old.indisvalid || indexes.iter().all(|index| index.indexrelid != old.indexrelid || index.indisvalid)
+    };
+    old.indisunique != new.indisunique || old.indisunique && !new.indisready && was_valid()
 }
 
 impl Switches {
-    /// Takes a catalog row that the subtransaction `writer` has written. `view` shows it already.
-    pub fn note(&mut self, writer: SourceXid, old: Option<&Row>, new: &Row, view: View) {
+    /// Takes a catalog row that the subtransaction `writer` has written. `view` shows it already, and
+    /// `committed` shows nothing of its transaction.
+    pub fn note(&mut self, writer: SourceXid, old: Option<&Row>, new: &Row, committed: View, view: View) {
         let file_of = |relation| view.get::<PgClass>(relation).map_or(0, |class| class.relfilenode);
         let (index, table) = match (old, new) {
             (_, Row::PgIndex(new)) if new.indisunique && new.is_switched_off() => (new.indexrelid, new.indrelid),
-            (Some(Row::PgIndex(old)), Row::PgIndex(new)) if suspends_checks(old, new) => (new.indexrelid, new.indrelid),
+            (Some(Row::PgIndex(old)), Row::PgIndex(new)) if suspends_checks(old, new, committed) => {
+                (new.indexrelid, new.indrelid)
+            }
             (Some(Row::PgClass(old)), Row::PgClass(new)) if old.relfilenode != new.relfilenode => {
                 let Some(lapsed) = self.0.iter().rfind(|it| (it.index, it.file) == (old.oid, old.relfilenode)) else {
                     return;

@@ -329,7 +329,7 @@ impl Transactions {
         writes.version = self.version;
         writes.overlay.write(writer, old, new);
         if let Some(new) = new {
-            writes.switches.note(writer, old, new, self.catalog.view_with(&writes.overlay));
+            writes.switches.note(writer, old, new, self.catalog.view(), self.catalog.view_with(&writes.overlay));
         }
         let grown_bytes = writes.log.push(self.now, &Step::Write { writer, old: old.map(Row::key), new });
         let weights = self.open.iter().map(|(&top, writes)| (writes.log.bytes(), top));

@@ -51,7 +51,7 @@ pub(super) fn judge(
             && schema.file.is_some()
         {
             let is_key_new = before.is_some_and(|(_, table)| table.schema.gains_key_in(schema));
-            let is_under_lock = is_key_new && has_locked_for_key(files, &log.catalog().tables[&oid].schema, schema);
+            let is_under_lock = is_key_new && has_made_key(files, &log.catalog().tables[&oid], schema);
             tables.keyed_under_lock.extend(is_under_lock.then_some(oid));
             let empty_as = empty_as.filter(|_| is_under_lock || !is_key_new);
             // Only clones' columns are unpacked, since a change may be of every table.
@@ -69,11 +69,12 @@ pub(super) fn judge(
     files.drop_unclaimed(&former_files);
 }
 
-/// Whether the transaction has built the index of the table's new key, or has written the table's
-/// own row of `pg_class`, as `REPLICA IDENTITY` does. Neither runs beside a writer.
-fn has_locked_for_key(files: &NewFiles, before: &TableSchema, after: &TableSchema) -> bool {
+/// Whether the transaction has made the index of the table's new key, which it cannot do beside a
+/// writer. A new file alone proves nothing: `ALTER INDEX … SET TABLESPACE` does not wait for those.
+fn has_made_key(files: &NewFiles, before: &Replicated, after: &TableSchema) -> bool {
     let index_file = after.place().zip(after.key_history.file).map(|((tablespace, _), file)| (tablespace, file));
-    before.altered_by != after.altered_by || index_file.is_some_and(|file| files.has_created(file))
+    let is_new = after.key_history.index.is_some_and(|index| !before.access_paths.clustering.has_index(index.oid));
+    is_new && index_file.is_some_and(|file| files.has_created(file))
 }
 
 fn verdict(

@@ -89,7 +89,11 @@ async fn a_wait_does_not_pass_on_a_lost_history_while_the_decoder_is_down() {
         assert_eq!(sql(reader, &format!("{wait} WITH (TIMEOUT '300ms', NO_THROW)")).await, ["timeout"]);
     }
     let unbounded = format!("SET max_source_silence = 0; {wait} WITH (TIMEOUT '300ms', NO_THROW)");
-    assert_eq!(sql(&trio.replica.connect().await, &unbounded).await, ["timeout"], "no bound on silence skips the proof");
+    assert_eq!(
+        sql(&trio.replica.connect().await, &unbounded).await,
+        ["timeout"],
+        "no bound on silence skips the proof"
+    );
     let unguarded = format!("SET confirm_waits = off; {wait}");
     assert_eq!(sql(&trio.replica.connect().await, &unguarded).await, ["success"], "the LSN has been given out twice");
 

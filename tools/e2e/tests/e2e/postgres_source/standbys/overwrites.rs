@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use super::super::lost_in_restores::{put_back, wait_for_a_landmark_after};
-use super::super::promises::wait_for_row;
+use super::super::promises::{wait_for_log, wait_for_row};
 use super::super::{Trio, many_orders};
 use super::{ON_A_STANDBY, flags_for, follow, servers};
 use crate::harness::{Postgres, Shows, expect_failure, output_of, sql, wait_for};
@@ -69,6 +69,18 @@ async fn a_promoted_standbys_slot_skips_no_commit_of_a_restored_primary() {
     trio.postgres.crash();
     trio.promote(&mut standby).await;
     trio.decoder.start();
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn nor_does_it_if_no_second_sender_is_free_to_read_the_wal() {
+    let (mut trio, mut standby) = leave_the_slot_past_new_commits("").await;
+    trio.postgres.crash();
+    trio.promote(&mut standby).await;
+    trio.postgres.restart_with("max_wal_senders=1").await;
+    trio.decoder.start();
+    wait_for_log(&trio.decoder, "afresh").await;
+    trio.postgres.restart_with("max_wal_senders=10").await;
     trio.assert_returns("orders").await;
 }
 

@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
+use super::super::Trio;
 use super::super::lost_in_restores::put_back;
 use super::super::promises::{allow_for, wait_for_answer, wait_for_log};
-use super::super::Trio;
 use super::{another, flags_for, follow, servers, with_patience};
 use crate::harness::link::{Link, State};
 use crate::harness::{Postgres, output_of, sql, wait_for};
@@ -34,7 +34,8 @@ async fn a_new_session_goes_on_waiting_for_a_standby_that_is_silent() {
     until_awaited(&trio, &to_standby.address).await;
 
     to_standby.set(State::Cut);
-    trio.run("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication WHERE application_name = 'freshet'").await;
+    trio.run("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication WHERE application_name = 'freshet'")
+        .await;
     assert_is_held_by(&trio, &to_standby.address).await;
     to_standby.set(State::Open);
     wait_for_answer(&trio.replica, COUNT, "2").await;
@@ -42,7 +43,8 @@ async fn a_new_session_goes_on_waiting_for_a_standby_that_is_silent() {
 
 /// Returns once the decoder has given the standby up for `reason`, and never has it taken for sound.
 async fn assert_never_counts(trio: &Trio, standby: &Postgres, reason: &str) {
-    let (awaited, given_up) = (format!("wait until {} has", standby.address), format!("{}, which {reason}", standby.address));
+    let (awaited, given_up) =
+        (format!("wait until {} has", standby.address), format!("{}, which {reason}", standby.address));
     trio.run("INSERT INTO orders VALUES (1)").await;
     let has_decided = |log: &String| log.contains(&awaited) || log.contains(&given_up);
     let log = wait_for("the decoder to decide", async || Some(trio.decoder.log()).filter(has_decided)).await;
@@ -113,4 +115,49 @@ async fn commits_do_not_wait_for_a_stopped_standby_with_no_slot_beside_another_s
     named.stop().await;
     trio.run("INSERT INTO orders VALUES (1)").await;
     wait_for_answer(&trio.replica, COUNT, "2").await;
+}
+
+/// An ordinary user sees a standby's slot, and a member of `pg_monitor` also sees a standby that has none.
+#[tokio::test]
+async fn behind_one_address_commits_wait_for_the_standbys_that_the_primary_has() {
+    for has_slot in [true, false] {
+        let (primary, mut standby) = servers(&[]).await;
+        let role = format!(
+            "CREATE ROLE app LOGIN REPLICATION IN ROLE pg_read_all_data{}",
+            if has_slot { "" } else { ", pg_monitor" }
+        );
+        sql(&primary.connect().await, &role).await;
+        let link = Link::to(&primary.address).await;
+        standby.restart_with("sync_replication_slots=off").await;
+        if !has_slot {
+            standby.restart_with("primary_slot_name=").await;
+        }
+        standby.restart_with(&format!("primary_conninfo=postgres://freshet@{}/postgres", link.address)).await;
+        let mut flags = with_patience(flags_for(&[&primary], ""), "1h");
+        flags[1] = flags[1].replace("freshet@", "app@");
+        let trio = follow(flags, primary).await;
+        wait_for_log(&trio.decoder, "commits wait until the standby of").await;
+
+        link.set(State::Cut);
+        assert_is_held_by(&trio, "the standby of").await;
+        link.set(State::Open);
+        wait_for_answer(&trio.replica, COUNT, "2").await;
+    }
+}
+
+#[tokio::test]
+async fn but_only_for_the_patience_and_again_once_such_a_standby_is_back() {
+    let (primary, mut standby) = servers(&[]).await;
+    let trio = follow(flags_for(&[&primary], ""), primary).await;
+    let is_awaited = async || {
+        let log = trio.decoder.log();
+        (log.rfind("commits wait until") > log.rfind(GIVEN_UP)).then_some(())
+    };
+    wait_for("the standby to be awaited", is_awaited).await;
+    standby.stop().await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    wait_for_answer(&trio.replica, COUNT, "2").await;
+    assert!(is_awaited().await.is_none(), "the commit has not waited");
+    standby.restart().await;
+    wait_for("the standby to be awaited again", is_awaited).await;
 }

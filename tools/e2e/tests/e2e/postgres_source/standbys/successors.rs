@@ -87,7 +87,8 @@ async fn nor_if_the_new_server_refuses_the_decoders_login() {
         std::fs::write(standby.data.join("pg_hba.conf"), "host all app all reject\nhost all all all trust\n").unwrap();
         sql(&on_standby, "SELECT pg_reload_conf()").await;
         wait_for("the logins to end", async || {
-            let ended = sql(&on_standby, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'");
+            let ended =
+                sql(&on_standby, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'");
             (ended.await.is_empty() && (!is_named || trio.decoder.log().contains("pg_hba.conf"))).then_some(())
         })
         .await;

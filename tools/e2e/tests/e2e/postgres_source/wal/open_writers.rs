@@ -1,7 +1,8 @@
 //! A table that needs a copy answers again while its writers are still open.
 
+use super::super::promises::allow_for;
 use super::super::{ORDERS, Trio, many_orders};
-use crate::harness::sql;
+use crate::harness::{sql, wait_for};
 
 const OTHER_KEY: &str = "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (id, note)";
 
@@ -54,16 +55,28 @@ async fn a_table_that_has_never_had_a_row_gets_its_key_with_no_copy() {
     assert_eq!([trio.copies_of("empty"), trio.copies_of("loaded")], [0, 1]);
 }
 
-/// No old key is logged while the index is invalid, and making it valid again takes no lock.
+/// No old key is logged while the index is invalid. Making it valid again takes no lock against
+/// writers, and nor does what is done beside that. An index that is made invalid while the decoder
+/// looks on has lapsed, and would not become the key again.
 #[tokio::test]
 async fn an_update_from_before_a_key_was_valid_again_is_left_to_the_copy() {
-    let trio = Trio::following(&format!("{ORDERS} INSERT INTO orders VALUES (1), (2)")).await;
     let set_valid = |it| format!("UPDATE pg_index SET indisvalid = {it} WHERE indrelid = 'orders'::regclass");
-    trio.run(&set_valid(false)).await;
-    trio.assert_returns("orders").await;
-    let writer = trio.begin("UPDATE orders SET id = 3 WHERE id = 1").await;
-    trio.run(&set_valid(true)).await;
-    trio.catch_up(&trio.replica).await;
-    sql(&writer, "COMMIT").await;
-    trio.assert_returns("orders").await;
+    for beside in ["", "GRANT SELECT ON orders TO PUBLIC", "ALTER INDEX orders_pkey SET TABLESPACE pg_default"] {
+        let trio = Trio::following(&format!("{ORDERS} INSERT INTO orders VALUES (1), (2); {}", set_valid(false))).await;
+        trio.assert_returns("orders").await;
+        if beside.contains("TABLESPACE") {
+            let source = trio.postgres.connect().await;
+            sql(&source, "SET allow_in_place_tablespaces = on").await;
+            sql(&source, "CREATE TABLESPACE apart LOCATION ''").await;
+            sql(&source, "ALTER INDEX orders_pkey SET TABLESPACE apart").await;
+        }
+        let writer = trio.begin("UPDATE orders SET id = 3 WHERE id = 1").await;
+        trio.run(&format!("{}; {beside}", set_valid(true))).await;
+        let reader = trio.catch_up(&trio.replica).await;
+        let answers = wait_for("the copy", async || reader.simple_query("TABLE orders").await.ok().map(drop));
+        assert!(!allow_for(3, answers).await, "the copy has not waited for the writer, beside {beside:?}");
+        sql(&writer, "COMMIT").await;
+        trio.assert_returns("orders").await;
+        assert_eq!(trio.copies_of("orders"), 1, "the key has not returned");
+    }
 }

@@ -379,6 +379,22 @@ async fn other_flags_switch_an_index_off_as_well() {
     }
 }
 
+/// Those are the steps of `DROP INDEX CONCURRENTLY`, but in one transaction. The later DDL hides that the row was edited.
+#[tokio::test]
+async fn an_index_is_made_invalid_first_and_unready_afterwards() {
+    let trio = trio_with_an_order().await;
+    let ([invalid, valid], [unready, ready]) = (switches(&["indisvalid"]), switches(&["indisready"]));
+    let load = format!("{invalid}; {unready}; {LOAD}; {ready}; {valid}");
+    trio.run(&format!(
+        "TRUNCATE orders; INSERT INTO orders VALUES (1, 'old'); {load}; ALTER TABLE orders CLUSTER ON orders_pkey"
+    ))
+    .await;
+    let replica = trio.catch_up(&trio.replica).await;
+    let first_answer = wait_for("an answer", async || replica.query("TABLE orders", &[]).await.ok()).await;
+    assert_eq!(first_answer.len(), 2);
+    assert!(!trio.decoder.log().contains("do not add up"), "only a count has found the repeated key");
+}
+
 #[tokio::test]
 async fn with_pgoutput_other_flags_switch_an_index_off_as_well() {
     for [off, on] in [switches(&["indisready", "indisvalid"]), switches(&["indisunique"])] {
