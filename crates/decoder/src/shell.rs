@@ -35,6 +35,11 @@ pub trait FrontEnd: Service {
     fn why_behind(&self) -> Option<String> {
         None
     }
+
+    /// For a node that is ready: in plain words, what a person should see to at the source.
+    fn warning(&self) -> Option<String> {
+        None
+    }
 }
 
 pub enum StreamEnd {
@@ -83,6 +88,7 @@ impl Decoder {
         if is_behind {
             status.cause = self.front_end.why_behind();
         }
+        status.cause = status.cause.or_else(|| self.front_end.warning());
         status
     }
 

@@ -50,7 +50,7 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "SIZE", value_parser = wal_cap)]
     max_source_wal: Option<ByteSize>,
 
-    /// How long commits wait for a standby in the URL that lacks them, or "forever" [default: 5s]
+    /// How long commits wait for a standby of the source that lacks them, or "forever" [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = patience)]
     standby_patience: Option<Patience>,
 

@@ -50,11 +50,6 @@ impl Clustering {
         }
     }
 
-    /// Whether the table has this index, be it valid or not.
-    pub fn has_index(&self, index: Oid) -> bool {
-        self.writers.iter().any(|&(known, _)| known == index)
-    }
-
     /// Whether a later state lacks one of these indexes, which may have been marked meanwhile.
     pub fn loses_an_index_until(&self, later: &Clustering) -> bool {
         self.writers.iter().any(|old| later.writers.iter().all(|new| new.0 != old.0))

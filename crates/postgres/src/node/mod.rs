@@ -65,7 +65,7 @@ use crate::connection::hosts::choose_host;
 use crate::session::{self, Phase, Prospect, SessionStatus, Shown};
 use crate::slot::ownership::Witness;
 use crate::slot::{former_databases, wal_limit};
-use crate::walsender::prober;
+use crate::walsender::{prober, standby_receipts};
 use crate::{Interruption, Source};
 
 const SPILL_FILE: &str = "spill";
@@ -248,9 +248,7 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
-            Phase::Streaming => (self.status.late_standby.cause())
-                .or_else(|| self.status.slot.nears_servers_cap())
-                .or_else(|| self.status.promotions.cause()),
+            Phase::Streaming => self.status.late_standby.stoppage().or_else(|| self.status.slot.nears_servers_cap()),
         };
         status.duty = match &followed {
             Some(_) => Some(Duty::Standby),
@@ -269,6 +267,13 @@ impl FrontEnd for Node {
         status.source_silence_seconds = self.vouch.age(&*self.shell.env.clock).map(|age| age.as_secs_f64());
         status.upstream = followed.or_else(|| Some(self.source_name()));
         status.totals.base_backups = self.copies.load(Relaxed);
+    }
+
+    fn warning(&self) -> Option<String> {
+        let status = Some(&self.status).filter(|status| status.slot.is_held())?;
+        (status.late_standby.cause())
+            .or_else(|| status.promotions.cause())
+            .or_else(|| standby_receipts::risk_of_a_failover(&self.source))
     }
 
     fn why_behind(&self) -> Option<String> {

@@ -71,6 +71,8 @@ pub(crate) struct LateStandby(Mutex<Option<Lateness>>);
 struct Lateness {
     standby: String,
     advice: &'static str,
+    /// It has owed something from then until `at`.
+    since: Instant,
     at: Instant,
 }
 
@@ -81,15 +83,22 @@ impl LateStandby {
         Some(format!("commits wait until the standby {standby} has received them; {advice}"))
     }
 
-    fn note(&self, standby: &str, advice: &'static str) {
-        *self.0.lock() = Some(Lateness { standby: standby.into(), advice, at: Instant::now() });
+    /// The same, if commits have waited for it for longer than they ever do by default.
+    pub fn stoppage(&self) -> Option<String> {
+        let has_stopped =
+            self.0.lock().as_ref().is_some_and(|late| late.at - late.since > STANDBY_PATIENCE + LAG_NOTABLE);
+        self.cause().filter(|_| has_stopped)
+    }
+
+    fn note(&self, standby: &str, since: Instant, advice: &'static str) {
+        *self.0.lock() = Some(Lateness { standby: standby.into(), advice, since, at: Instant::now() });
     }
 
     /// For a standby that has owed something `since` then.
     async fn keep_naming(&self, host: &Server, since: Instant) -> Infallible {
         sleep_until(since + LAG_NOTABLE).await;
         loop {
-            self.note(&host.to_string(), "see to it, or take it out of the URL");
+            self.note(&host.to_string(), since, "see to it, or take it out of the URL");
             sleep(IDLE_PAUSE).await;
         }
     }
@@ -97,6 +106,13 @@ impl LateStandby {
     fn forget(&self, host: &Server) {
         self.0.lock().take_if(|late| late.standby == host.to_string());
     }
+}
+
+/// What `status` says of a standby in the URL that has been given up, if one has.
+pub(crate) fn risk_of_a_failover(source: &Source) -> Option<String> {
+    let (given_up, standbys) = (source.seen.given_up.lock().clone(), source.seen.standbys.lock());
+    let host = given_up.iter().find(|&host| standbys.get(host) == Some(&true))?;
+    Some(format!("commits do not wait for the standby {host}, so a failover to it would lose some that replicas show"))
 }
 
 impl StandbyReceipts {
@@ -197,7 +213,7 @@ impl StandbyReceipts {
             is_first = false;
             if let Some((name, _, Some(since))) = last {
                 if since.elapsed() > LAG_NOTABLE {
-                    self.late.note(&name, "see to it, or lower --standby-patience");
+                    self.late.note(&name, since, "see to it, or lower --standby-patience");
                 }
                 sleep(pause_since(since)).await;
             }

@@ -51,7 +51,7 @@ pub(super) fn judge(
             && schema.file.is_some()
         {
             let is_key_new = before.is_some_and(|(_, table)| table.schema.gains_key_in(schema));
-            let is_under_lock = is_key_new && has_made_key(files, &log.catalog().tables[&oid], schema);
+            let is_under_lock = is_key_new && has_built_key(files, schema);
             tables.keyed_under_lock.extend(is_under_lock.then_some(oid));
             let empty_as = empty_as.filter(|_| is_under_lock || !is_key_new);
             // Only clones' columns are unpacked, since a change may be of every table.
@@ -69,12 +69,11 @@ pub(super) fn judge(
     files.drop_unclaimed(&former_files);
 }
 
-/// Whether the transaction has made the index of the table's new key, which it cannot do beside a
-/// writer. A new file alone proves nothing: `ALTER INDEX … SET TABLESPACE` does not wait for those.
-fn has_made_key(files: &NewFiles, before: &Replicated, after: &TableSchema) -> bool {
-    let index_file = after.place().zip(after.key_history.file).map(|((tablespace, _), file)| (tablespace, file));
-    let is_new = after.key_history.index.is_some_and(|index| !before.access_paths.clustering.has_index(index.oid));
-    is_new && index_file.is_some_and(|file| files.has_created(file))
+/// Whether the transaction has given the index of the table's key its file, which takes a lock that
+/// keeps writers out. A write of the table's row of `pg_class` proves no such thing: `GRANT` makes one.
+fn has_built_key(files: &NewFiles, table: &TableSchema) -> bool {
+    let index_file = table.place().zip(table.key_history.file).map(|((tablespace, _), file)| (tablespace, file));
+    index_file.is_some_and(|file| files.has_created(file))
 }
 
 fn verdict(

@@ -115,6 +115,8 @@ async fn a_commit_shows_only_once_a_standby_has_it_or_has_been_given_up() {
     trio.run("INSERT INTO orders VALUES (1)").await;
     wait_for_answer(&trio.replica, COUNT, "2").await;
     assert!(trio.decoder.log().contains("commits no longer wait for"), "the commit has not waited");
+    let is_warning = |cause: &String| cause.contains(&standby.address) && cause.contains("would lose");
+    trio.decoder.wait_until("warns of it", |status| status.ready && status.cause.iter().any(is_warning)).await;
 
     trio.postgres.crash();
     standby.restart().await;

@@ -61,15 +61,9 @@ async fn a_table_that_has_never_had_a_row_gets_its_key_with_no_copy() {
 #[tokio::test]
 async fn an_update_from_before_a_key_was_valid_again_is_left_to_the_copy() {
     let set_valid = |it| format!("UPDATE pg_index SET indisvalid = {it} WHERE indrelid = 'orders'::regclass");
-    for beside in ["", "GRANT SELECT ON orders TO PUBLIC", "ALTER INDEX orders_pkey SET TABLESPACE pg_default"] {
+    for beside in ["", "GRANT SELECT ON orders TO PUBLIC", "ALTER TABLE orders SET (autovacuum_enabled = true)"] {
         let trio = Trio::following(&format!("{ORDERS} INSERT INTO orders VALUES (1), (2); {}", set_valid(false))).await;
         trio.assert_returns("orders").await;
-        if beside.contains("TABLESPACE") {
-            let source = trio.postgres.connect().await;
-            sql(&source, "SET allow_in_place_tablespaces = on").await;
-            sql(&source, "CREATE TABLESPACE apart LOCATION ''").await;
-            sql(&source, "ALTER INDEX orders_pkey SET TABLESPACE apart").await;
-        }
         let writer = trio.begin("UPDATE orders SET id = 3 WHERE id = 1").await;
         trio.run(&format!("{}; {beside}", set_valid(true))).await;
         let reader = trio.catch_up(&trio.replica).await;
