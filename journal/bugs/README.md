@@ -106,6 +106,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
 - Fixed: [The 33rd table to halt was in no kept copy](thirty-third-halted-table-is-in-no-kept-copy.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
+- Fixed: [A slot that skipped commits was trusted if the WAL before it could not be read](unread-wal-before-a-standbys-slot-passes.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](upgrade-breaks-a-view-and-every-backup.md)
 - Fixed: [After an upgrade, an old default failed inserts, and backups did not load](upgraded-default-makes-backups-that-do-not-load.md)
@@ -155,6 +156,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`<<= ANY` and `@> ANY` were syntax errors](containment-with-any-is-a-syntax-error.md)
 - Fixed: [`COPY` accepted mixed line endings](copy-accepts-mixed-line-endings.md)
 - Fixed: [`COPY` blamed the table for a missing schema](copy-blames-the-table-for-a-missing-schema.md)
+- Fixed: [A cascaded standby was given up for one dropped connection, and a stopped one awaited beside another sender](count-of-senders-misjudges-a-standby-with-no-slot.md)
 - Fixed: [A count by an index with `INCLUDE` took equal keys for the same value](count-takes-equal-keys-for-the-same-value.md)
 - Fixed: [Counting `pg_terminate_backend` ended no session](counted-terminations-end-no-session.md)
 - Fixed: [A crash of the source repeated a commit that was older than the slot](crash-repeats-a-commit-older-than-the-slot.md)
@@ -179,12 +181,14 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](emptied-decoder-and-unfit-source-hide-a-restore.md)
 - Fixed: [A decoder that had lost its disk left lost commits shown for 30 s, while it waited for its partner](emptied-decoder-leaves-lost-commits-shown.md)
 - Fixed: [An emptied table kept its rows after a move](emptied-table-keeps-its-rows-after-a-move.md)
+- Fixed: [With endless patience, an old primary that had answered once was not awaited when it went down](endless-patience-forgets-an-old-primary.md)
 - Fixed: [An enum from single-user mode never got a new label, and reading one broke the connection](enum-from-single-user-mode-breaks-the-connection.md)
 - Fixed: [From PostgreSQL 17 on, `E'\v'` was still read as the letter](escape-v-is-read-as-a-letter.md)
 - Fixed: [An excluded column was taken for a function](excluded-column-is-taken-for-a-function.md)
 - Fixed: [The name of an excluded column silently meant another column](excluded-name-means-another-column.md)
 - Fixed: [An `EXISTS` with `LIMIT $1` computed its outputs](exists-with-a-bound-limit-runs-its-outputs.md)
 - Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](failed-session-hides-a-restore.md)
+- Fixed: [Behind one address, no commit waited for a standby](failover-behind-one-address-takes-back-shown-commits.md)
 - Fixed: [A failover that lost commits went unnoticed while a copy of all tables was pending](failover-during-a-pending-copy-hides-lost-commits.md)
 - Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](failover-inside-a-record-costs-a-copy.md)
 - **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
@@ -222,6 +226,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An index on an expression with 0 served one with -0](index-is-taken-for-an-expression-with-minus-zero.md)
 - Fixed: [An index of a float's text missed rows while `extra_float_digits` was under 1](index-of-a-floats-text-misses-rows.md)
 - Fixed: [An index on a function was built in UTC](index-on-a-function-is-built-in-utc.md)
+- Fixed: [An index that was made invalid first, and unready afterwards, stayed a key](index-switched-off-in-two-steps-goes-unseen.md)
 - Fixed: [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [An inlined `BETWEEN` drew its argument twice](inlined-between-draws-its-argument-twice.md)
@@ -237,6 +242,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`jsonb_to_record` of NULL dropped the row](json-to-record-of-null-drops-the-row.md)
 - Fixed: [A JSON view was refused for an excluded column that it does not use](json-view-without-the-excluded-column-is-refused.md)
 - Fixed: [Outside UTF-8, a computed `jsonb` had its keys in another order, and a long name was cut elsewhere](jsonb-orders-its-keys-by-utf-8.md)
+- Fixed: [A key that returned beside a `GRANT` left a row doubled](key-that-returns-beside-a-grant-doubles-a-row.md)
 - Fixed: [A replica that was behind went on showing lost commits, and more of them, after the decoder had found the loss](lagging-replica-shows-lost-commits.md)
 - Fixed: [A hand-over that arrived late elected a leader within the old one's lease](late-hand-over-ends-a-lease.md)
 - Fixed: [A `LATERAL` subquery was refused if only its own subqueries used the tables before it](lateral-with-only-inner-references-is-refused.md)
@@ -258,6 +264,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A lost migration showed for as long as the fresh copy lasted](lost-migration-is-shown-during-the-fresh-copy.md)
 - Fixed: [A materialized view did not hide a view of its name](materialized-view-does-not-hide-a-view.md)
 - Fixed: [Behind a standby, `max_staleness` went by the wrong primary after a failover](max-staleness-passes-behind-a-standby-that-was-left-behind.md)
+- Fixed: [`max_staleness` passed on the old primary for a second after its address had moved](max-staleness-passes-on-the-old-primary.md)
 - Fixed: [Behind a standby whose primary is not in the URL, `max_staleness` trusted two servers' clocks](max-staleness-trusts-two-servers-clocks.md)
 - Fixed: [The mirror misprinted a view, and missed new roles](mirror-gives-wrong-catalog-answers.md)
 - Fixed: [An aggregate whose moving form disagrees with its plain form gives the plain form's result](moving-aggregate-uses-its-plain-form.md)
@@ -267,6 +274,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function outside the search path closed its built-in namesake](namesake-off-the-path-closes-a-built-in.md)
 - Fixed: [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A new sequence "did not exist" for a moment](new-sequence-does-not-exist.md)
+- Fixed: [With `max_source_silence = 0`, a wait could pass too soon after a restore](no-bound-on-silence-skips-the-proof-of-a-wait.md)
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](oid-outgrows-32-bits.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](old-decoder-leaves-lost-commits-shown.md)
 - Fixed: [`ON CONFLICT` straight after a select list was a syntax error](on-conflict-after-a-select-list.md)
@@ -393,6 +401,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A bound body needed `USAGE` on its schemas](standard-body-needs-usage-on-its-schemas.md)
 - Fixed: [A function's body in the standard's form took its arguments' collation](standard-body-takes-its-arguments-collation.md)
 - Fixed: [A standby that was always a second behind was never waited for](standby-a-second-behind-is-never-waited-for.md)
+- Fixed: [A standby that stalled as the decoder reconnected was given up in silence](standby-is-given-up-in-silence-at-a-reconnection.md)
+- Fixed: [A standby of another history counted as having received our commits](standby-of-another-history-counts-as-having-received.md)
 - Fixed: [A function's `*` was refused for another table's excluded column](star-of-another-table-is-refused-in-a-function.md)
 - Fixed: [A replica that started behind a lagging standby answered without earlier commits](starting-replica-answers-behind-a-lagging-standby.md)
 - Fixed: [A `FOR UPDATE` portal that locks step by step tested each row twice](stepping-portal-tests-rows-twice.md)
@@ -430,6 +440,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An unrelated migration aborted a report on a view](unrelated-migration-aborts-a-report-on-a-view.md)
 - **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
 - Fixed: [An unused window's keys were never computed](unused-windows-keys-are-not-computed.md)
+- Fixed: [A table was counted only after an insert](updates-and-deletes-start-no-count.md)
 - Fixed: [An upgrade from 0.1.0 changed a view's meaning](upgrade-changes-a-views-meaning.md)
 - Fixed: [After an upgrade from 0.1.0, a view read a new system view in place of the user's table](upgrade-hides-a-table-behind-a-new-system-view.md)
 - Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](upgrade-turns-a-view-to-a-new-system-table.md)
@@ -454,12 +465,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`WAIT FOR LSN` succeeded on a history that a restore had left](wait-for-lsn-across-a-fork.md)
 - Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](wait-for-lsn-between-two-restores.md)
 - Fixed: [The documented wait for one's own write missed an asynchronous commit](wait-for-lsn-misses-an-asynchronous-commit.md)
+- Fixed: [A wait passed after an address had moved, if the URL had two hosts](wait-passes-after-an-address-moves-beside-another-host.md)
 - Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](wait-passes-behind-a-standby-of-a-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed just after a promotion, while the old primary still ran](wait-passes-just-after-a-promotion-beside-the-old-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](wait-passes-on-a-lost-history.md)
 - Fixed: [`WAIT FOR LSN` passed on the old primary's word after its address had moved](wait-passes-on-the-old-primary-after-its-address-moves.md)
+- Fixed: [A wait passed on the old primary while the new one refused the decoder, or was slow or silent](wait-passes-while-the-new-primary-cannot-be-asked.md)
 - Fixed: [A write tested a wide row twice if it had to wait for it](waited-for-wide-row-is-tested-twice.md)
+- Fixed: [Behind a standby, waits passed for ever after the primary's address had moved](waits-pass-behind-a-standby-after-the-primarys-address-moves.md)
 - Fixed: [With `--read wal`, a database that was swapped back kept the other one's rows](wal-database-swapped-back-keeps-the-others-rows.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](waymark-hides-an-undone-restore.md)
 - Fixed: [Beside a `LATERAL` subquery, `WHERE` was asked before `ON`](where-comes-before-on-beside-a-lateral.md)
