@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use freshet_types::index::Interruptible;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -72,5 +73,11 @@ impl Interrupt {
                 None => notified.await,
             }
         }
+    }
+}
+
+impl Interruptible for Interrupt {
+    fn is_interrupted(&self) -> bool {
+        self.check().is_err()
     }
 }

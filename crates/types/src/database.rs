@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 
 use crate::columnar::{ColumnScan, Wanted};
-use crate::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
+use crate::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan, Interruptible};
 use crate::memo::Memo;
 use crate::{
     Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, SqlState, Table, TableId, TableState, Timestamp, WideRows,
@@ -239,6 +239,7 @@ pub trait View: Send + Sync {
         _table: TableId,
         _index: &Arc<dyn Index>,
         _ranges: &[EntryRange],
+        _interrupt: &dyn Interruptible,
     ) -> Option<IndexEstimate> {
         None
     }

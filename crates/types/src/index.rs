@@ -264,6 +264,22 @@ pub struct IndexRead {
     /// How many versions one probe may look at in vain, as stale candidates or as rows that are not
     /// indexed yet, before it gives up. `u64::MAX` is no bound.
     pub waste_max: u64,
+    /// Once this is raised, a probe that has entries to compute gives up.
+    pub interrupt: Arc<dyn Interruptible>,
+}
+
+/// Whoever has asked for a probe or an estimate. One that finds rows unindexed computes their entries on the asker's own
+/// thread, which can take seconds, so it looks at this before each.
+pub trait Interruptible: Send + Sync {
+    /// Whether the asker has been cancelled, or has run out of time.
+    fn is_interrupted(&self) -> bool;
+}
+
+/// Work that nobody can cancel.
+impl Interruptible for () {
+    fn is_interrupted(&self) -> bool {
+        false
+    }
 }
 
 /// Reads one table through one index, at one snapshot, which it keeps alive by itself. A nested

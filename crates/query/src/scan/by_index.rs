@@ -99,7 +99,12 @@ impl ByIndex {
         let Some(Narrowest { index, probe, .. }) = narrowest.filter(|it| it.rows <= self.rows_max as f64) else {
             return Ok(None);
         };
-        let read = IndexRead { index, places: Some(self.places.clone()), waste_max: WASTE_MAX };
+        let read = IndexRead {
+            index,
+            places: Some(self.places.clone()),
+            waste_max: WASTE_MAX,
+            interrupt: Arc::new(self.context.interrupt.clone()),
+        };
         let Some(mut scan) = view.scan_index(table.id, read) else { return Ok(None) };
         scan.seek(probe);
         let (mut rows, mut bytes) = (Vec::<Fetched>::new(), 0);

@@ -25,6 +25,8 @@ use crate::scalar::Expr;
 use crate::statement::Context;
 use crate::table_wait::TableWait;
 
+/// The version of PostgreSQL whose functions the built-in primary has.
+const BUILT_IN_MAJOR_VERSION: u32 = 15;
 /// How many tables' bound indexes are kept at hand.
 const TABLES_CACHED: usize = 1024;
 /// How many indexes' samples are. One costs as much to take as dozens of queries, and has about 200 bytes.
@@ -88,7 +90,7 @@ impl Indexes {
             known.assumptions.iter().for_each(|it| locale.overrides.adopt(it));
             return known;
         }
-        let context = self.context_for(locale);
+        let context = self.context_for(locale, view);
         let overrides = table
             .indexes
             .iter()
@@ -129,9 +131,10 @@ impl Indexes {
         indexes
     }
 
-    /// A context that has nothing of `locale` that a session can set.
-    fn context_for(&self, locale: &Locale) -> Arc<Context> {
-        let Conventions { major_version, encoding, .. } = locale.conventions;
+    /// A context that has only the collations of `locale`. Its conventions are part of an index's id, so the store and
+    /// every session take them from the same place. With two ids, queries would have a second copy built.
+    fn context_for(&self, locale: &Locale, view: &dyn View) -> Arc<Context> {
+        let Conventions { major_version, encoding, .. } = self.locale_of(view).as_ref().unwrap_or(locale).conventions;
         let conventions = Conventions { major_version, encoding, ..Conventions::default() };
         let locale = Locale { collations: locale.collations.clone(), conventions, ..Locale::default() };
         let mut context = self.context.lock();
@@ -143,14 +146,16 @@ impl Indexes {
 
     /// The source's locale, for a caller that has no session.
     pub(super) fn locale_of(&self, view: &dyn View) -> SqlResult<Locale> {
-        let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::KEY)? else { return Ok(Locale::default()) };
+        let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::KEY)? else {
+            let conventions = Conventions { major_version: BUILT_IN_MAJOR_VERSION, ..Conventions::default() };
+            return Ok(Locale { conventions, ..Locale::default() });
+        };
         let mut known = self.stored_locale.lock();
         if known.0 != row {
-            let DatabaseSettings { defaults, collations, .. } = DatabaseSettings::from_main_row(&row)?;
+            let DatabaseSettings { defaults, collations, identity, .. } = DatabaseSettings::from_main_row(&row)?;
             let setting = |name: &str| defaults.get(name).and_then(Option::as_deref);
-            let version = setting("server_version_num").and_then(|number| number.parse::<u32>().ok());
             let conventions = Conventions {
-                major_version: version.unwrap_or(0) / 10_000,
+                major_version: identity.version / 10_000,
                 encoding: setting(Encoding::SETTING).map_or(Encoding::Utf8, Encoding::named),
                 ..Conventions::default()
             };

@@ -6,9 +6,9 @@ use freshet_types::Table;
 use freshet_types::access_paths::SourceIndex;
 use freshet_types::database::{IndexSource, View};
 use freshet_types::index::{EntryRange, Index};
-use freshet_value::locale::Locale;
 
 use super::node::{Fate, Indexes, TableIndexes};
+use crate::statement::Context;
 
 /// An index with more rows than this still to enter is called unfinished.
 const UNINDEXED_ROWS_MAX: u64 = 5000;
@@ -49,12 +49,16 @@ impl Indexes {
         &self,
         table: &Arc<Table>,
         view: &dyn View,
-        locale: &Locale,
+        context: &Context,
     ) -> Vec<(SourceIndex, IndexState)> {
         let state = |fate: &Fate| match fate {
             Fate::Kept(index) => {
-                let estimate =
-                    view.estimate_index(table.id, &(index.clone() as Arc<dyn Index>), &[EntryRange::default()]);
+                let estimate = view.estimate_index(
+                    table.id,
+                    &(index.clone() as Arc<dyn Index>),
+                    &[EntryRange::default()],
+                    &context.interrupt,
+                );
                 let is_ready = estimate.is_some_and(|it| it.unindexed <= UNINDEXED_ROWS_MAX);
                 if is_ready { IndexState::Ready } else { IndexState::Building }
             }
@@ -62,7 +66,11 @@ impl Indexes {
             Fate::Skipped => IndexState::Skipped,
             Fate::Unsupported(reason) => IndexState::Unsupported(reason.clone()),
         };
-        self.of(table, locale, view).all.iter().map(|(definition, fate)| (definition.clone(), state(fate))).collect()
+        self.of(table, &context.locale, view)
+            .all
+            .iter()
+            .map(|(definition, fate)| (definition.clone(), state(fate)))
+            .collect()
     }
 }
 

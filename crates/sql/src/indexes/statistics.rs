@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use freshet_types::database::View;
-use freshet_types::index::{Entries, EntryRange, Index};
+use freshet_types::index::{Entries, EntryRange, Index, Interruptible};
 use freshet_types::{KeyRange, Table};
 use parking_lot::Mutex;
 
@@ -34,19 +34,32 @@ pub fn rows_within(view: &dyn View, table: &Table, range: &KeyRange) -> f64 {
 impl Statistics {
     /// About how many rows agree with a typical one in the index's first `parts` parts. `None` if
     /// that cannot be told yet.
-    pub fn rows_per_key(&self, index: Arc<dyn Index>, parts: usize, view: &dyn View, table: &Table) -> Option<f64> {
+    pub fn rows_per_key(
+        &self,
+        index: Arc<dyn Index>,
+        parts: usize,
+        view: &dyn View,
+        table: &Table,
+        interrupt: &dyn Interruptible,
+    ) -> Option<f64> {
         let table_rows = rows_within(view, table, &KeyRange::default());
         if let Some(known) = &*self.0.lock()
             && (known.table_rows / 2.0..=known.table_rows * 2.0).contains(&table_rows)
         {
             return known.rows_per_key.get(parts).copied();
         }
-        let rows_per_key = Statistics::sample(index, view, table)?;
+        let rows_per_key = Statistics::sample(index, view, table, interrupt).filter(|_| !interrupt.is_interrupted())?;
         self.0.lock().insert(Sample { table_rows, rows_per_key }).rows_per_key.get(parts).copied()
     }
 
-    fn sample(index: Arc<dyn Index>, view: &dyn View, table: &Table) -> Option<Vec<f64>> {
-        let estimate = |prefix: &[u8]| view.estimate_index(table.id, &index, &[EntryRange::equal_to(prefix.to_vec())]);
+    fn sample(
+        index: Arc<dyn Index>,
+        view: &dyn View,
+        table: &Table,
+        interrupt: &dyn Interruptible,
+    ) -> Option<Vec<f64>> {
+        let estimate =
+            |prefix: &[u8]| view.estimate_index(table.id, &index, &[EntryRange::equal_to(prefix.to_vec())], interrupt);
         let all = estimate(&[]).filter(|all| all.candidates > all.unindexed)?;
         let mut counts = Vec::<Vec<u64>>::new();
         for range in view.split(table.id, &KeyRange::default(), SAMPLED_ROWS) {

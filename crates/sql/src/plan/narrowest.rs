@@ -36,7 +36,7 @@ pub fn narrowest_probe(
     let through = |index| {
         let search = Search::plan(index, table, 0, &conditions, &|value| matches!(value, Expr::Constant(_)))?;
         let probe = search.probe(&scope, &NoSkips).ok()??;
-        Some(Narrowest { rows: search.rows_of(&probe, view, table), index: search.index, probe })
+        Some(Narrowest { rows: search.rows_of(&probe, view, table, &context.interrupt), index: search.index, probe })
     };
     indexes
         .of(table, &context.locale, view)

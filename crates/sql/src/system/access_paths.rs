@@ -60,7 +60,7 @@ struct Partition<'a> {
 fn indexed_tables(context: &Context) -> SqlResult<Vec<IndexedTable<'_>>> {
     let Some(indexes) = &Plans::of(context).indexes else { return Ok(Vec::new()) };
     let (view, tables) = (context.catalog()?.view(), context.relations()?.of_kind(Kind::Table));
-    Ok(tables.map(|table| (table, indexes.states(&table.definition, view, &context.locale))).collect())
+    Ok(tables.map(|table| (table, indexes.states(&table.definition, view, context))).collect())
 }
 
 fn index_keys<'a>(tables: &'a [IndexedTable<'a>]) -> Vec<IndexKey<'a>> {

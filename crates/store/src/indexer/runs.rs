@@ -5,14 +5,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_segments::Version;
+use freshet_types::index::Interruptible;
 use freshet_types::{Fault, TableId};
 
 use crate::indexes::{IndexList, Inputs, KeptIndex};
 use crate::segments::Piece;
 use crate::shared::Shared;
 use crate::transactions::TransactionStatus;
+
+/// How often a probe that waits for its turn to make a run looks at its interrupt.
+const TURN_POLL: Duration = Duration::from_millis(10);
 
 /// Indexes one of the table's segments that lack a run. Returns whether there was one.
 pub fn step(shared: &Shared, table: TableId) -> Result<bool, Fault> {
@@ -46,23 +51,44 @@ pub fn step(shared: &Shared, table: TableId) -> Result<bool, Fault> {
     if lacking.len() > 1 {
         indexes.for_runs.push(table);
     }
-    let outcome = index_from_file(shared, &piece, &lacking[&piece.number]);
+    let outcome = index_from_file(shared, &piece, &lacking[&piece.number], &());
     of_table.building.lock().remove(&piece.number);
     indexes.for_merges.push(table);
     engine.manifest.damage.note(outcome).map(|()| true)
 }
 
 /// Makes one run on the thread of a probe that would otherwise scan the segment. That costs it little
-/// more, and every other probe less. One probe does so at a time, which bounds the memory.
-pub fn index_for_probe(shared: &Shared, piece: &Piece, kept: &Arc<KeptIndex>) -> Result<(), Fault> {
-    let may_write = shared.indexes.may_probes_write.lock();
+/// more, and every other probe less. One probe does so at a time, which bounds the memory. An interrupt
+/// ends the work, or the wait for its turn.
+pub fn index_for_probe(
+    shared: &Shared,
+    piece: &Piece,
+    kept: &Arc<KeptIndex>,
+    interrupt: &dyn Interruptible,
+) -> Result<(), Fault> {
+    let may_write = loop {
+        match shared.indexes.may_probes_write.try_lock_for(TURN_POLL) {
+            Some(may_write) => break may_write,
+            None if interrupt.is_interrupted() => return Err(Fault::Stopping),
+            None => {}
+        }
+    };
     if !*may_write {
         return Err(Fault::Stopping);
     }
-    if kept.has_run_of(piece.number) { Ok(()) } else { index_from_file(shared, piece, std::slice::from_ref(kept)) }
+    if kept.has_run_of(piece.number) {
+        Ok(())
+    } else {
+        index_from_file(shared, piece, std::slice::from_ref(kept), interrupt)
+    }
 }
 
-fn index_from_file(shared: &Shared, piece: &Piece, kept: &[Arc<KeptIndex>]) -> Result<(), Fault> {
+fn index_from_file(
+    shared: &Shared,
+    piece: &Piece,
+    kept: &[Arc<KeptIndex>],
+    interrupt: &dyn Interruptible,
+) -> Result<(), Fault> {
     shared.engine.manifest.env.room.check()?;
     let (list, mut inputs, mut cursor) = (list_of(kept), Inputs::default(), piece.segment.cursor());
     // Even the versions before `piece.from` are indexed: after a crash they may count again.
@@ -71,7 +97,7 @@ fn index_from_file(shared: &Shared, piece: &Piece, kept: &[Arc<KeptIndex>]) -> R
         inputs.push(&list, number, op, cursor.row()?);
         cursor.step()?;
     }
-    shared.indexes.write_runs(piece, kept, &inputs)
+    shared.indexes.write_runs(piece, kept, &inputs, interrupt)
 }
 
 /// Indexes a segment that has been written from `versions`, and is yet to be named. If that fails,
@@ -80,7 +106,7 @@ pub fn index_ahead(shared: &Shared, piece: &Piece, versions: &[Version]) {
     let Some(kept) = shared.indexes.table(piece.table).map(|table| table.kept()) else { return };
     let (list, mut inputs) = (list_of(&kept), Inputs::default());
     versions.iter().zip(0..).for_each(|(version, number)| inputs.push(&list, number, version.head.op, version.row));
-    _ = shared.indexes.write_runs(piece, &kept, &inputs);
+    _ = shared.indexes.write_runs(piece, &kept, &inputs, &());
 }
 
 fn list_of(kept: &[Arc<KeptIndex>]) -> IndexList {

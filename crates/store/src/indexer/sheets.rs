@@ -87,7 +87,7 @@ impl Upkeep<'_> {
     fn sort_ahead(&self, log: &Log) {
         let indexes = &self.shared.indexes;
         for kept in self.of_table.kept().iter().filter(|kept| indexes.is_in_use(kept)) {
-            log.list.position(kept.id).inspect(|&position| _ = log.sort(position, indexes.budget.logs_bytes));
+            log.list.position(kept.id).inspect(|&position| _ = log.sort(position, indexes.budget.logs_bytes, &()));
         }
     }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use freshet_segments::index_runs::{Appender, ENTRY_BYTES_MAX, IndexRun, RunSorter};
-use freshet_types::index::{CannotTell, Entries, Index, IndexId};
+use freshet_types::index::{CannotTell, Entries, Index, IndexId, Interruptible};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::{Field, tag};
 use freshet_types::wire::Cursor;
@@ -123,9 +123,18 @@ impl Inputs {
     }
 
     /// Writes one index's run. Returns also whether any number has several entries.
-    pub fn write(&self, index: &dyn Index, sorter: &mut RunSorter, out: &mut Appender) -> io::Result<(IndexRun, bool)> {
+    pub fn write(
+        &self,
+        index: &dyn Index,
+        sorter: &mut RunSorter,
+        out: &mut Appender,
+        interrupt: &dyn Interruptible,
+    ) -> io::Result<(IndexRun, bool)> {
         let (mut entries, mut start, mut has_several) = (Vec::<Entries>::new(), 0, false);
         for versions in self.versions.chunk_by(|a, b| a.number == b.number) {
+            if interrupt.is_interrupted() {
+                return Err(io::ErrorKind::Interrupted.into());
+            }
             entries.resize_with(entries.len().max(versions.len()), Entries::default);
             let (number, mut is_told) = (versions[0].number, true);
             for (&Input { op, end, .. }, entries) in versions.iter().zip(&mut entries) {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_segments::index_runs::PrefixHash;
-use freshet_types::index::{Entries, Index};
+use freshet_types::index::{Entries, Index, Interruptible};
 use freshet_types::wire::{Cursor, put_varint};
 use freshet_types::{Change, Lsn};
 use parking_lot::{Mutex, RwLock};
@@ -178,8 +178,8 @@ impl Log {
     }
 
     /// Sorts one index's entries for every version so far. Returns false if it had to stop, because
-    /// all logs' entries take more than `bytes_max`.
-    pub fn sort(&self, position: usize, bytes_max: usize) -> bool {
+    /// all logs' entries take more than `bytes_max`, or for an interrupt.
+    pub fn sort(&self, position: usize, bytes_max: usize, interrupt: &dyn Interruptible) -> bool {
         let (index, sorted, end) = (&*self.list.indexes[position], &self.sorted[position], self.bytes());
         while sorted.read().through < end {
             // Whoever comes meanwhile would compute the same entries, and take the processor from the first.
@@ -187,7 +187,7 @@ impl Log {
             let from = sorted.read().through;
             if from >= end {
                 break;
-            } else if self.memory.sorted.load(Relaxed) > bytes_max {
+            } else if self.memory.sorted.load(Relaxed) > bytes_max || interrupt.is_interrupted() {
                 return false;
             }
             let contents = self.copy_from(from);

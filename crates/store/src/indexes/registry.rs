@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use freshet_env::Env;
 use freshet_segments::index_runs::{RunFiles, RunSorter};
 use freshet_types::database::IndexSource;
-use freshet_types::index::{Index, IndexId};
+use freshet_types::index::{Index, IndexId, Interruptible};
 use freshet_types::{Change, Fault, Lsn, Op, TableId, crc32c};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -275,11 +275,17 @@ impl Indexes {
     }
 
     /// Makes one segment's run for each of `indexes`, from all its versions.
-    pub fn write_runs(&self, piece: &Piece, indexes: &[Arc<KeptIndex>], inputs: &Inputs) -> Result<(), Fault> {
+    pub fn write_runs(
+        &self,
+        piece: &Piece,
+        indexes: &[Arc<KeptIndex>],
+        inputs: &Inputs,
+        interrupt: &dyn Interruptible,
+    ) -> Result<(), Fault> {
         let mut sorter = RunSorter::new(&self.files, SCRATCH_STEM, self.budget.sorter_bytes);
         let write = |kept: &Arc<KeptIndex>| {
             let mut out = SegmentRun::create(&self.files, piece.table, kept.id)?;
-            let (run, has_several) = inputs.write(&*kept.index, &mut sorter, &mut out)?;
+            let (run, has_several) = inputs.write(&*kept.index, &mut sorter, &mut out, interrupt)?;
             out.flush()?;
             let run = SegmentRun::new(run, vec![Member::of(piece)], has_several, self.tick.load(Relaxed));
             kept.edit([SegmentRun { awaited: Arc::downgrade(&piece.segment), ..run }], |_| false);

@@ -100,7 +100,7 @@ impl SheetWriter {
         let keys = IndexRun::of_list(&mut out, starts.iter().zip(ends).map(|(&start, end)| &all[start..end]))?;
         let (mut sorter, mut runs) = (RunSorter::new(&self.files, SCRATCH_STEM, self.bytes_max), Vec::new());
         for index in &self.list.indexes {
-            runs.push(inputs.write(&**index, &mut sorter, &mut out)?.0);
+            runs.push(inputs.write(&**index, &mut sorter, &mut out, &())?.0);
         }
         out.flush()?;
         self.sheets.push(Arc::new(Sheet {

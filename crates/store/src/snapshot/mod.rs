@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::{Finder, Scan, View, Zone};
-use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
+use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan, Interruptible};
 use freshet_types::memo::Memo;
 use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, TableState, WideRows, Xid};
 
@@ -344,8 +344,14 @@ impl View for Snapshot {
         self.own.is_none().then(|| Box::new(Prober::new(self.clone(), table, read)) as _)
     }
 
-    fn estimate_index(&self, table: TableId, index: &Arc<dyn Index>, ranges: &[EntryRange]) -> Option<IndexEstimate> {
-        self.own.is_none().then(|| Sources::capture(self, table, index).estimate(ranges))
+    fn estimate_index(
+        &self,
+        table: TableId,
+        index: &Arc<dyn Index>,
+        ranges: &[EntryRange],
+        interrupt: &dyn Interruptible,
+    ) -> Option<IndexEstimate> {
+        self.own.is_none().then(|| Sources::capture(self, table, index, interrupt).estimate(ranges))
     }
 
     fn wide_rows(&self) -> Option<Arc<WideRows>> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::{IndexSource, View};
-use freshet_types::index::{EntryRange, Found, Index, IndexRead, Order, Probe};
+use freshet_types::index::{EntryRange, Found, Index, IndexRead, Interruptible, Order, Probe};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
 use freshet_types::{Change, Column, Lsn, Op, Table, TableId, Type, Value, Xid, row};
@@ -174,7 +174,10 @@ fn many_segments_have_few_runs_and_a_damaged_run_is_made_again() {
         until("the runs are merged", || is_built(&feeder.store.snapshot(), TABLE, &index) && run_files(rig).len() < 22)
             .await;
         assert_eq!(feeder.count(&index, 7, 0), Some(300));
-        assert_eq!(feeder.store.snapshot().estimate_index(TABLE, &index, &equal_to(7).ranges).unwrap().candidates, 300);
+        assert_eq!(
+            feeder.store.snapshot().estimate_index(TABLE, &index, &equal_to(7).ranges, &()).unwrap().candidates,
+            300
+        );
 
         run_files(rig)
             .iter()
@@ -218,7 +221,10 @@ fn after_a_purge_a_probe_checks_few_of_the_deleted_rows_and_the_next_passes_them
         feeder.commit(purge);
         assert_eq!(feeder.count(&index, 9000, ROWS), Some(1));
         let first = |snapshot: &Snapshot, order, waste_max| {
-            let mut scan = snapshot.scan_index(TABLE, IndexRead { index: index.clone(), places: None, waste_max })?;
+            let mut scan = snapshot.scan_index(
+                TABLE,
+                IndexRead { index: index.clone(), places: None, waste_max, interrupt: Arc::new(()) },
+            )?;
             scan.seek(Probe { ranges: vec![EntryRange::default()], order, ..Probe::default() });
             let Found::Row { row, .. } = scan.next().unwrap() else { return None };
             let Field::Int(age) = field(row, 1) else { panic!("an age is a number") };
@@ -259,7 +265,8 @@ fn rows_are_found_among_the_segments_of_many_scattered_jobs_before_and_after_eac
 
 /// How many rows have this value, and how many of those a probe that needs only the index has had to fetch.
 fn count_by_index(snapshot: &Snapshot, index: &Arc<dyn Index>, value: i64) -> (usize, usize) {
-    let read = IndexRead { index: index.clone(), places: Some([].into()), waste_max: u64::MAX };
+    let read =
+        IndexRead { index: index.clone(), places: Some([].into()), waste_max: u64::MAX, interrupt: Arc::new(()) };
     let (mut scan, mut rows, mut fetched) = (snapshot.scan_index(TABLE, read).unwrap(), 0, 0);
     scan.seek(Probe { needs_no_keys: true, ..equal_to(value) });
     while let Found::Row { key, .. } = scan.next().unwrap() {
@@ -434,7 +441,9 @@ fn a_probe_loses_no_copied_row_to_a_fold_that_comes_in_its_midst() {
         feeder.commit(range);
         until("the index is built", || is_built(&feeder.store.snapshot(), TABLE, &index)).await;
         let snapshot = feeder.store.snapshot();
-        let mut scan = snapshot.scan_index(TABLE, IndexRead { index, places: None, waste_max: u64::MAX }).unwrap();
+        let mut scan = snapshot
+            .scan_index(TABLE, IndexRead { index, places: None, waste_max: u64::MAX, interrupt: Arc::new(()) })
+            .unwrap();
         scan.seek(equal_to(7));
         assert!(matches!(scan.next().unwrap(), Found::Row { .. }));
         scan.rest();
@@ -445,4 +454,43 @@ fn a_probe_loses_no_copied_row_to_a_fold_that_comes_in_its_midst() {
         assert!(feeder.store.status().folds > 0);
         assert_eq!((0..).take_while(|_| matches!(scan.next().unwrap(), Found::Row { .. })).count(), 99);
     });
+}
+
+/// Is interrupted once ten rows' entries have been computed.
+struct AfterTenRows(Arc<AtomicU64>);
+
+impl Interruptible for AfterTenRows {
+    fn is_interrupted(&self) -> bool {
+        self.0.load(Relaxed) >= 10
+    }
+}
+
+#[test]
+fn a_probe_that_computes_missing_entries_stops_at_an_interrupt() {
+    for is_sealed in [true, false] {
+        // Nothing here waits, so the indexer has no turn.
+        rig::simulated(1, async |rig| {
+            let (mut feeder, computed_rows) =
+                (Feeder::new(rig.with_segments(4096).create()), Arc::new(AtomicU64::new(0)));
+            let count = computed_rows.clone();
+            let index = computed(99, &[1], move |_, _| {
+                count.fetch_add(1, Relaxed);
+                Ok(())
+            });
+            let loaded = rows(Op::Insert, 0..5000, |key| key);
+            if is_sealed {
+                let load = feeder.begin();
+                feeder.seal(load, loaded);
+                feeder.commit(load);
+            } else {
+                feeder.apply(loaded);
+            }
+            let interrupt = Arc::new(AfterTenRows(computed_rows.clone()));
+            let read = IndexRead { index, places: None, waste_max: u64::MAX, interrupt };
+            let mut scan = feeder.store.snapshot().scan_index(TABLE, read).unwrap();
+            scan.seek(equal_to(7));
+            assert!(matches!(scan.next().unwrap(), Found::GaveUp));
+            assert_eq!(computed_rows.load(Relaxed), 10);
+        });
+    }
 }

@@ -96,7 +96,9 @@ pub fn read(
     probe: Probe,
     waste_max: u64,
 ) -> Option<Vec<KeyedRow>> {
-    let mut scan = snapshot.scan_index(table, IndexRead { index: index.clone(), places: None, waste_max }).unwrap();
+    let mut scan = snapshot
+        .scan_index(table, IndexRead { index: index.clone(), places: None, waste_max, interrupt: Arc::new(()) })
+        .unwrap();
     scan.seek(probe);
     let mut rows = Vec::new();
     loop {
@@ -110,5 +112,5 @@ pub fn read(
 
 /// Whether every version that the snapshot may show is indexed.
 pub fn is_built(snapshot: &Snapshot, table: TableId, index: &Arc<dyn Index>) -> bool {
-    snapshot.estimate_index(table, index, &[]).unwrap().unindexed == 0
+    snapshot.estimate_index(table, index, &[], &()).unwrap().unindexed == 0
 }

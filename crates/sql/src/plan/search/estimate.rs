@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_types::database::View;
-use freshet_types::index::{EntryRange, Index, Probe, Wanted};
+use freshet_types::index::{EntryRange, Index, Interruptible, Probe, Wanted};
 use freshet_types::{KeyRange, Table};
 
 use super::Search;
@@ -16,10 +16,11 @@ const RARE_ROWS: f64 = 16.0;
 
 impl Search {
     /// About how many rows one of the search's probes finds.
-    pub fn rows_of(&self, probe: &Probe, view: &dyn View, table: &Table) -> f64 {
+    pub fn rows_of(&self, probe: &Probe, view: &dyn View, table: &Table, interrupt: &dyn Interruptible) -> f64 {
         let (index, mut unindexed): (Arc<dyn Index>, _) = (self.index.clone(), 0);
         let mut entries = |ranges: &[EntryRange]| {
-            let estimate = view.estimate_index(table.id, &index, ranges).inspect(|it| unindexed = it.unindexed);
+            let estimate =
+                view.estimate_index(table.id, &index, ranges, interrupt).inspect(|it| unindexed = it.unindexed);
             estimate.map_or(f64::INFINITY, |it| it.candidates as f64)
         };
         let indexed = match &probe.wanted {

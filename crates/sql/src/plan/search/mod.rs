@@ -26,6 +26,7 @@ use std::sync::Arc;
 
 use freshet_types::Table;
 use freshet_types::database::View;
+use freshet_types::index::Interruptible;
 use freshet_value::compare::Comparison;
 
 use self::guard::Guard;
@@ -201,7 +202,7 @@ impl Search {
     }
 
     /// About how many rows it finds for typical values, in a table that is taken to have `table_rows`.
-    pub fn typical_rows(&self, view: &dyn View, table: &Table, table_rows: f64) -> f64 {
+    pub fn typical_rows(&self, view: &dyn View, table: &Table, table_rows: f64, interrupt: &dyn Interruptible) -> f64 {
         const ROWS_PER_KEY: f64 = 20.0;
         const LIST_LENGTH: f64 = 4.0;
         let branches = match &self.sought {
@@ -219,7 +220,8 @@ impl Search {
         }
         let rows = |Branch { leading, bounds, .. }: &Branch| {
             let has_nulls = leading.iter().flatten().any(Needle::may_be_null);
-            let sampled = || self.index.statistics.rows_per_key(self.index.clone(), leading.len(), view, table);
+            let sampled =
+                || self.index.statistics.rows_per_key(self.index.clone(), leading.len(), view, table, interrupt);
             let per_key = match leading.len() {
                 0 if self.index.predicate.is_empty() => table_rows,
                 0 => sampled().unwrap_or(table_rows / 100.0),

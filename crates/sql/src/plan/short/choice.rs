@@ -1,6 +1,8 @@
 //! Which of a way's paths one execution takes. The store estimates each for the very values that are
 //! sought, so a common key and a rare one may go different ways in one kept plan.
 
+use std::sync::Arc;
+
 use freshet_types::database::View;
 use freshet_types::index::{Entries, EntryRange, Found, Index, IndexRead, Order, Probe, Sieve, Wanted};
 use freshet_types::{KeyRange, SqlResult, key};
@@ -158,7 +160,9 @@ impl<'a> Chooser<'a, '_> {
                 ranges.iter().map(|range| rows_within(self.view, &self.way.table, range)).sum()
             }
             Read::Keys { keys, .. } => keys.count() as f64,
-            Read::Probe(search, probe) => search.rows_of(probe, self.view, &self.way.table),
+            Read::Probe(search, probe) => {
+                search.rows_of(probe, self.view, &self.way.table, &self.scope.context.interrupt)
+            }
         };
         reads.iter().map(rows).sum()
     }
@@ -166,7 +170,8 @@ impl<'a> Chooser<'a, '_> {
 
 impl Contents for Chooser<'_, '_> {
     fn starts(&self, search: &Search, mut ranges: Vec<EntryRange>, part: usize) -> SqlResult<Option<Vec<Vec<u8>>>> {
-        let read = IndexRead { index: search.index.clone(), places: None, waste_max: SKIP_WASTE_MAX };
+        let interrupt = Arc::new(self.scope.context.interrupt.clone());
+        let read = IndexRead { index: search.index.clone(), places: None, waste_max: SKIP_WASTE_MAX, interrupt };
         let Some(mut scan) = self.view.scan_index(self.way.table.id, read) else { return Ok(None) };
         let (mut starts, mut entries) = (Vec::new(), Entries::default());
         while starts.len() <= SKIPPED_VALUES_MAX {

@@ -154,7 +154,8 @@ impl<'a> Store<'a> {
         let idle = self.idle_scans.get_or_insert_default().clone();
         let kept = idle.borrow_mut().extract_if(.., |(other, _)| std::ptr::eq(*other, search)).next();
         let new = || {
-            let read = IndexRead { index: search.index.clone(), places: way.places.clone(), waste_max: WASTE_MAX };
+            let (index, interrupt) = (search.index.clone(), Arc::new(self.scope.context.interrupt.clone()));
+            let read = IndexRead { index, places: way.places.clone(), waste_max: WASTE_MAX, interrupt };
             self.view.scan_index(table, read)
         };
         let mut scan = kept.map(|(_, scan)| scan).or_else(new).ok_or_else(too_long)?;

@@ -115,7 +115,8 @@ impl Path {
         }
         for index in indexes.iter().flat_map(|indexes| indexes.kept()) {
             if let Some(search) = Search::plan(index, table, first, conditions, is_known) {
-                let (used, rows) = (search.used, search.typical_rows(planning.view, table, TABLE_ROWS));
+                let (used, rows) =
+                    (search.used, search.typical_rows(planning.view, table, TABLE_ROWS, &planning.context.interrupt));
                 let skipping = search.skipping(conditions, is_known);
                 paths.push(Path { legs: vec![Leg::Index(search)], used, rows, ..Path::default() });
                 // It may turn out impossible, so it is weighed last, and no join is ordered by it.

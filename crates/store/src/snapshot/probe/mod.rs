@@ -37,7 +37,7 @@ use crate::indexer::index_for_probe;
 use crate::indexes::{Log, entries_of, storable_entries_of};
 use crate::layout::{self, Stored};
 
-/// A probe makes runs for at most so many versions, since it cannot be cancelled meanwhile.
+/// A probe makes runs for at most so many versions, and leaves more to the indexer.
 const INDEXED_VERSIONS_MAX: u64 = 1 << 20;
 /// A probe holds at most this much in candidates that no index has sorted for it.
 const LOOSE_BYTES_MAX: usize = 4 << 20;
@@ -149,11 +149,13 @@ impl Prober {
 
 /// Takes a probe's sources, after making the runs that they lack if the probe can afford that.
 fn complete_sources(snapshot: &Snapshot, table: TableId, read: &IndexRead) -> Sources {
-    let sources = Sources::capture(snapshot, table, &read.index);
+    let sources = Sources::capture(snapshot, table, &read.index, &*read.interrupt);
     // A segment whose run cannot be made is scanned, and that reports any damage.
-    let make_runs = || sources.lacking().all(|piece| index_for_probe(&snapshot.shared, piece, &sources.kept).is_ok());
+    let make_runs = || {
+        sources.lacking().all(|piece| index_for_probe(&snapshot.shared, piece, &sources.kept, &*read.interrupt).is_ok())
+    };
     if (1..=read.waste_max.min(INDEXED_VERSIONS_MAX)).contains(&sources.lacking_versions()) && make_runs() {
-        return Sources::capture(snapshot, table, &read.index);
+        return Sources::capture(snapshot, table, &read.index, &*read.interrupt);
     }
     sources
 }
@@ -260,7 +262,7 @@ impl Open {
         if let Some(wanted) = &probe.wanted {
             self.add_logged(wanted, &mut loose)?;
         }
-        self.passing = probe.sieve.as_ref().and_then(|sieve| Passing::list(&sources, sieve));
+        self.passing = probe.sieve.as_ref().and_then(|sieve| Passing::list(&sources, sieve, &*read.interrupt));
         self.candidates.begin(probe, loose.candidates);
         Ok(())
     }
@@ -317,6 +319,9 @@ impl Open {
         is_told: bool,
         loose: &mut Loose,
     ) -> Result<(), Stop> {
+        if read.interrupt.is_interrupted() {
+            return Err(Stop::GaveUp);
+        }
         if !is_told {
             self.add_checked(read, probe, (key, place), loose)?;
         } else if let Some(entry) = first_wanted(probe, &self.entries) {
@@ -415,7 +420,11 @@ impl Open {
 
     fn add_waste(&mut self, read: &IndexRead, versions: u64) -> Result<(), Stop> {
         self.waste += versions;
-        if self.waste > read.waste_max { Err(Stop::GaveUp) } else { Ok(()) }
+        if self.waste > read.waste_max || versions > 0 && read.interrupt.is_interrupted() {
+            Err(Stop::GaveUp)
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use freshet_types::index::Sieve;
+use freshet_types::index::{Interruptible, Sieve};
 use rustc_hash::FxHashSet;
 
 use super::candidates::Place;
@@ -29,8 +29,8 @@ pub struct Passing {
 
 impl Passing {
     /// Lists them for a probe that has the sources `own`. `None` if the other index is not built, or has too many.
-    pub fn list(own: &Sources, sieve: &Sieve) -> Option<Passing> {
-        let sources = Sources::capture(&own.snapshot, own.table, &sieve.index);
+    pub fn list(own: &Sources, sieve: &Sieve, interrupt: &dyn Interruptible) -> Option<Passing> {
+        let sources = Sources::capture(&own.snapshot, own.table, &sieve.index, interrupt);
         let (mut passing, mut effort) =
             (Passing { set: sources.set.clone(), places: FxHashSet::default() }, Effort::default());
         effort.steps_max = STEPS_MAX;

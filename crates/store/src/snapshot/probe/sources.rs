@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use freshet_segments::index_runs::{IndexRun, PrefixHash};
-use freshet_types::index::{EntryRange, Index, IndexEstimate};
+use freshet_types::index::{EntryRange, Index, IndexEstimate, Interruptible};
 use freshet_types::{Fault, KeyRange, TableId, Xid};
 
 use crate::Snapshot;
@@ -30,7 +30,7 @@ pub struct Sources {
     pub(super) transactions: Arc<TransactionTable>,
     /// `None` if the engine's rows are not indexed.
     pub(super) recent: Option<Arc<Recent>>,
-    /// If not, memory was short, and the logs' last versions have to be read one by one.
+    /// If not, memory was short or the asker was interrupted, and the logs' last versions have to be read one by one.
     pub(super) are_logs_sorted: bool,
     pub(super) set: Arc<SegmentSet>,
     pub(super) coverage: Arc<Coverage>,
@@ -54,7 +54,12 @@ impl SureVersions<'_> {
 
 impl Sources {
     /// Also has the store keep the index, and sorts its part of the logs.
-    pub fn capture(snapshot: &Snapshot, table: TableId, index: &Arc<dyn Index>) -> Sources {
+    pub fn capture(
+        snapshot: &Snapshot,
+        table: TableId,
+        index: &Arc<dyn Index>,
+        interrupt: &dyn Interruptible,
+    ) -> Sources {
         let Shared { indexes, engine, visibility, .. } = &*snapshot.shared;
         let mut of_table = indexes.table(table);
         let (kept, of_table) = loop {
@@ -71,8 +76,9 @@ impl Sources {
         // version that is folded reaches them before it leaves the sheets.
         let (transactions, recent, set) = (visibility.transactions.load(), of_table.recent(), engine.manifest.set());
         let recent = Some(recent).filter(|recent| recent.covered.position(kept.id).is_some());
-        let sort =
-            |log: &Arc<Log>| log.sort(log.list.position(kept.id).expect("it is covered"), indexes.budget.logs_bytes);
+        let sort = |log: &Arc<Log>| {
+            log.sort(log.list.position(kept.id).expect("it is covered"), indexes.budget.logs_bytes, interrupt)
+        };
         let are_logs_sorted = recent.iter().flat_map(|recent| &recent.logs).all(sort);
         if !are_logs_sorted {
             indexes.for_sheets.push(table);

@@ -91,7 +91,12 @@ impl IndexChecks {
         let rows = rows.iter().filter(|((id, _), _)| *id == table);
         let rows = Vec::from_iter(rows.map(|((_, key), row)| (key[..8].to_vec(), row.clone())));
         for index in Vec::from_iter(self.indexes.choose_multiple(random, 2)) {
-            let read = IndexRead { index: index.clone(), places: Some([].into()), waste_max: u64::MAX };
+            let read = IndexRead {
+                index: index.clone(),
+                places: Some([].into()),
+                waste_max: u64::MAX,
+                interrupt: Arc::new(()),
+            };
             let Some(mut scan) = snapshot.scan_index(table, read) else { return };
             if is_built(snapshot, table, index) { &self.built } else { &self.unbuilt }.update(|count| count + 1);
             let other = rows.len() % self.indexes.len();
@@ -317,7 +322,7 @@ impl Follower<'_> {
         if !state.being_copied.contains(&table) {
             let rows = state.rows(None).into_iter().filter(|((id, _), _)| *id == table);
             let rows = rows.map(|((_, key), row)| (key[..8].to_vec(), row)).collect();
-            let read = IndexRead { index: index.clone(), places: None, waste_max: u64::MAX };
+            let read = IndexRead { index: index.clone(), places: None, waste_max: u64::MAX, interrupt: Arc::new(()) };
             let mut scan = snapshot.scan_index(table, read).unwrap();
             self.slow_probe = Some(SlowProbe(Probing::begin(&mut self.random, index, &mut *scan, rows), scan));
         }

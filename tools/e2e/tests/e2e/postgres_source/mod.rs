@@ -25,6 +25,7 @@ mod growing_catalogs;
 mod harm;
 mod hidden_defaults;
 mod hosts;
+mod index_ids;
 mod job_delays;
 mod joining;
 mod kept_copies;
