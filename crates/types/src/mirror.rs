@@ -7,6 +7,9 @@
 //! The mirror is read beside the stream, and no commit waits for it. Instead the stream marks each change of its tables
 //! and views. Until an index covers the last mark, the mirror is older than the tables, and its readers wait.
 //!
+//! Other changes, such as a comment or a grant on a database, leave no mark. For those the decoder says, about once in
+//! a second, up to which place in the source's WAL it has *confirmed* that the mirror lacks nothing.
+//!
 //! A row may end with one more value than its relation has columns: the oid of the object that *owns* it. When a few
 //! objects change, only their rows are sent again, as a numbered *patch*. The rows that any other pages have of those
 //! objects then count for nothing.
@@ -30,6 +33,7 @@ use crate::{Change, Format, KeyRange, Lsn, Malformed, Op, SqlResult, TableId};
 const UNREADABLE: Malformed = Malformed("the mirror of the source's catalog does not decode");
 const INDEX_KEY: &[u8] = &[0];
 const MARK_KEY: &[u8] = &[1];
+const CONFIRMED_KEY: &[u8] = &[32];
 const TABLE_OID_PREFIX: &[u8] = &[9];
 
 /// The schema of the relations that hold a function's answers. Each has the columns `arguments` and `answer`.
@@ -118,6 +122,22 @@ impl Mirror {
         Ok(Lsn(u64::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
     }
 
+    /// The change that says that the mirror shows every commit up to this place in the source's WAL.
+    pub fn confirm(source_lsn: Lsn) -> Vec<u8> {
+        change(Op::Update, CONFIRMED_KEY, &source_lsn.0.to_be_bytes())
+    }
+
+    /// The change that withdraws that, since the source may have lost that history.
+    pub(crate) fn withdraw_confirmation() -> Vec<u8> {
+        change(Op::Delete, CONFIRMED_KEY, &[])
+    }
+
+    /// The place that has last been [confirmed](Mirror::confirm).
+    pub fn confirmed(view: &dyn View) -> SqlResult<Lsn> {
+        let Some(row) = view.get(Mirror::TABLE, CONFIRMED_KEY)? else { return Ok(Lsn::ZERO) };
+        Ok(Lsn(u64::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
+    }
+
     /// The change that says which of the source's tables this one is, or with no `oid` that it has gone. It commits with the
     /// table's definition, so a table is matched with its rows in the mirror even after it has been renamed.
     pub fn store_table_oid(table: TableId, oid: Option<u32>) -> Vec<u8> {
@@ -164,6 +184,16 @@ impl MirroredRelation {
     /// Hands over each row that no patch has replaced.
     pub fn scan(&self, view: &dyn View, take: impl FnMut(&[Option<&str>]) -> SqlResult<()>) -> SqlResult<()> {
         self.scan_pages(view, |_| Ok(true), take)
+    }
+
+    /// A digest of its rows, in whatever pages and order they lie.
+    pub fn digest(&self, view: &dyn View) -> SqlResult<u64> {
+        let mut sum = 0_u64;
+        self.scan(view, |row| {
+            sum = sum.wrapping_add(xxh3_64(&encode_row(row)));
+            Ok(())
+        })?;
+        Ok(sum)
     }
 
     /// Scans the rows that begin with `key`, and reads only their pages. A relation's keys must all have one length.

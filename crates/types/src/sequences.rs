@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::database::View;
-use crate::mirror::change;
+use crate::mirror::{Mirror, change};
 use crate::{Format, Lsn, Malformed, Op, SqlResult, TableId};
 
 const UNREADABLE: Malformed = Malformed("the source's sequences do not decode");
@@ -42,9 +42,10 @@ impl Sequences {
         change(Op::Update, COVERS_KEY, &source_lsn.0.to_be_bytes())
     }
 
-    /// The changes that withdraw the last reading, which may be of a history that the source has lost.
+    /// The changes that withdraw the last reading, and the mirror's confirmation. Both may be of a history that the source has lost.
     pub fn forget() -> Vec<u8> {
-        [change(Op::Delete, VALUES_KEY, &[]), change(Op::Delete, COVERS_KEY, &[])].concat()
+        [change(Op::Delete, VALUES_KEY, &[]), change(Op::Delete, COVERS_KEY, &[]), Mirror::withdraw_confirmation()]
+            .concat()
     }
 
     /// The values, if they were read after every commit up to `source_lsn`.

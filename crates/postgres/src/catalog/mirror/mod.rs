@@ -29,7 +29,7 @@ use freshet_translate::{Budget, Catalog};
 use freshet_types::Lsn;
 use freshet_types::mirror::{Mirror, PageId};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::{debug, info};
 
 use self::pages::Pages;
@@ -38,7 +38,7 @@ use self::sequences::SequenceWatch;
 use self::shards::Shards;
 pub(crate) use self::trouble::MirrorTrouble;
 use super::poller::Mailbox;
-use crate::connection::{Connection, in_time};
+use crate::connection::{Connection, in_time, wal};
 use crate::history::replay;
 use crate::{Interruption, Result, Source};
 
@@ -66,7 +66,7 @@ pub(crate) enum Mirrored {
     /// The changes that store one or more.
     Page(Vec<u8>),
     Index(MirrorIndex),
-    /// The changes that store a reading of the sequences.
+    /// The changes that store a reading of the sequences, and that confirm the mirror.
     Sequences(Vec<u8>),
 }
 
@@ -92,6 +92,10 @@ pub(crate) struct MirrorReader<'a> {
     parts: mpsc::Sender<Mirrored>,
     /// The last reading.
     began: Instant,
+    /// The place in the source's WAL up to which replicas know that the mirror lacks nothing.
+    confirmed: Lsn,
+    /// Between two digests of all rows.
+    digest_pause: Duration,
 }
 
 impl<'a> MirrorReader<'a> {
@@ -114,6 +118,8 @@ impl<'a> MirrorReader<'a> {
                 sequences: None,
                 parts,
                 began: Instant::now(),
+                confirmed: Lsn::ZERO,
+                digest_pause: DIGEST_PAUSE_MIN,
             },
             receiver,
         )
@@ -142,10 +148,16 @@ impl<'a> MirrorReader<'a> {
         Ok(())
     }
 
-    async fn send_sequences(&mut self, sql: &mut Connection) -> Result<()> {
-        if let Some(watch) = &mut self.sequences
-            && let Some(changes) = watch.read_if_due(sql).await?
-        {
+    /// Sends the sequences' values if they are due, and says that the mirror shows every commit up to `confirmed`.
+    async fn send_confirmation(&mut self, sql: &mut Connection, confirmed: Lsn) -> Result<()> {
+        let mut changes = match &mut self.sequences {
+            Some(watch) => watch.read_if_due(sql).await?.unwrap_or_default(),
+            None => Vec::new(),
+        };
+        if replace(&mut self.confirmed, confirmed) != confirmed {
+            changes.extend(Mirror::confirm(confirmed));
+        }
+        if !changes.is_empty() {
             let _ = self.parts.send(Mirrored::Sequences(changes)).await;
         }
         Ok(())
@@ -162,6 +174,7 @@ impl<'a> MirrorReader<'a> {
         loop {
             let after = self.mailbox.readings.lock().latest.number;
             self.began = Instant::now();
+            let before = wal::inserted(sql).await?;
             self.shards.withhold(withheld::Withheld::of(self.source));
             while !reading::run(sql, giving_way, &mut self.shards, &mut self.pages, &|pages| offer(pages, &self.parts))
                 .await?
@@ -186,12 +199,13 @@ impl<'a> MirrorReader<'a> {
             self.sequences = has_sequences.then(|| self.sequences.take().unwrap_or_default());
             let stored = replace(&mut self.pages.held, mirror.pages());
             let _ = self.parts.send(Mirrored::Index(MirrorIndex { mirror, stored, after, until, committed })).await;
+            let is_committed = is_committed.await.is_ok();
             // Only a session that reads the WAL has checkpoints.
-            if is_committed.await.is_ok() && self.source.reads_wal() {
+            if is_committed && self.source.reads_wal() {
                 let saved = SavedMirror::of(&self.shards, &self.pages, until, self.env.clock.now());
                 *self.mailbox.saved_mirror.lock() = Some(saved.into());
             }
-            self.send_sequences(sql).await?;
+            self.send_confirmation(sql, if is_committed { before } else { self.confirmed }).await?;
             let rested_at = ended + rest_after(took);
             self.await_change(sql, took * IDLE_REST_FACTOR, has_gaps).await?;
             sleep_until(rested_at).await;
@@ -199,21 +213,26 @@ impl<'a> MirrorReader<'a> {
     }
 
     /// Returns when another reading is due. Unless the poller sees a change, that is no sooner than `pause`.
-    async fn await_change(&mut self, sql: &mut Connection, mut pause: Duration, has_gaps: bool) -> Result<()> {
-        while timeout(pause.clamp(DIGEST_PAUSE_MIN, DIGEST_PAUSE_MAX), self.mailbox.changed.notified()).await.is_err() {
+    async fn await_change(&mut self, sql: &mut Connection, pause: Duration, has_gaps: bool) -> Result<()> {
+        let rested_at = Instant::now() + pause.clamp(DIGEST_PAUSE_MIN, DIGEST_PAUSE_MAX);
+        loop {
+            if timeout(self.digest_pause, self.mailbox.changed.notified()).await.is_ok() {
+                return Ok(());
+            }
             if has_gaps || self.shards.contents().any(|content| content.read_at.elapsed() > reading::AGE_MAX) {
                 break;
             }
-            self.send_sequences(sql).await?;
+            let (before, asked) = (wal::inserted(sql).await?, Instant::now());
             // The source refuses if it has closed one of the relations to us.
-            let asked = Instant::now();
             let digest = in_time(sql.try_execute(&self.shards.catalogs.digest_of_all())).await?.unwrap_or_default();
+            self.digest_pause = (asked.elapsed() * DIGEST_PAUSE_FACTOR).clamp(DIGEST_PAUSE_MIN, DIGEST_PAUSE_MAX);
             if digest != [self.shards.digest().to_string()] {
                 break;
             }
             self.shards.confirm();
-            pause = asked.elapsed() * DIGEST_PAUSE_FACTOR;
+            self.send_confirmation(sql, before).await?;
         }
+        let _ = timeout_at(rested_at, self.mailbox.changed.notified()).await;
         Ok(())
     }
 }
