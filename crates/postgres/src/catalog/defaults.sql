@@ -39,10 +39,15 @@ WITH assigned AS (
     UNION ALL
     SELECT name, value FROM chosen WHERE role = 0 AND (name ~ '[.]' OR name NOT IN (SELECT name FROM pg_settings))
     UNION ALL
-    -- These decide what `%` and its kin find, and are no secret, as other names with a dot in the server's files may be.
+    -- These bear on answers, and are no secret, as other names with a dot in the server's files may be. A session knows the
+    -- defaults of pg_trgm only once it has loaded that.
     SELECT name, value FROM (
-        VALUES ('pg_trgm.similarity_threshold'), ('pg_trgm.word_similarity_threshold'), ('pg_trgm.strict_word_similarity_threshold')
-    ) AS it (name), current_setting(name, true) AS value
+        VALUES ('pg_trgm.similarity_threshold', '0.3'), ('pg_trgm.word_similarity_threshold', '0.6'),
+            ('pg_trgm.strict_word_similarity_threshold', '0.5'),
+            ('plpgsql.extra_errors', NULL), ('plpgsql.check_asserts', NULL), ('plpgsql.variable_conflict', NULL)
+    ) AS it (name, built_in), coalesce(
+        nullif(current_setting(name, true), ''), (SELECT built_in FROM pg_extension WHERE extname = 'pg_trgm')
+    ) AS value
     WHERE value <> '' AND name NOT IN (
         SELECT lower(name) FROM chosen WHERE role IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
     )

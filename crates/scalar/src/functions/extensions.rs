@@ -30,6 +30,11 @@ impl Threshold {
     pub const STRICT_WORD: Threshold =
         Threshold { setting: "pg_trgm.strict_word_similarity_threshold", default: "0.5" };
 
+    /// Whether `setting` is one of the three.
+    pub fn is_named(setting: &str) -> bool {
+        [Threshold::SIMILARITY, Threshold::WORD, Threshold::STRICT_WORD].iter().any(|it| it.setting == setting)
+    }
+
     /// The session's value.
     pub fn get(self, context: &Context) -> SqlResult<f64> {
         let text = super::settings::extensions_value_of(self.setting, context)?.unwrap_or(self.default);

@@ -25,7 +25,7 @@ use pgwire::messages::startup::ParameterStatus;
 use self::known::{SETTINGS, find};
 use self::unfollowed::Unfollowed;
 pub use self::values::{SERIALIZABLE, isolation_level, isolation_of, on_or_off};
-use self::values::{conventions, least_duration, message_level, search_path};
+use self::values::{conventions, custom_value, least_duration, message_level, search_path};
 use crate::client::Severity;
 use crate::limits::Limits;
 use crate::source_defaults::SourceDefaults;
@@ -289,7 +289,8 @@ impl Settings {
 
     fn with_custom(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
         let (name, at_login) = (name.to_ascii_lowercase(), &self.0.others_at_login);
-        let value = value.or(at_login.custom.get(&name).map(String::as_str)).unwrap_or_default();
+        let checked = value.map(|value| custom_value(&name, value)).transpose()?;
+        let value = checked.as_deref().or(at_login.custom.get(&name).map(String::as_str)).unwrap_or_default();
         let settings = self.with_others(|others| drop(others.custom.insert(name.clone(), value.to_owned())));
         let mut placeholders = self.0.others.placeholders.lock();
         let has_room = placeholders.contains(&name)

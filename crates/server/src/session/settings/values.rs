@@ -1,10 +1,12 @@
 //! The values of settings, from their text and back.
 
+use std::borrow::Cow;
+
 use freshet_sql::namespace::SearchPath;
+use freshet_sql::scalar::Threshold;
 use freshet_sql::setting::{duration, duration_text, invalid};
 use freshet_types::database::Isolation;
-use freshet_types::{SqlError, SqlResult};
-
+use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::{Conventions, Encoding};
 
 use crate::client::Severity;
@@ -127,4 +129,17 @@ pub fn conventions<'a>(setting: impl Fn(&str) -> &'a str, encoding: Encoding) ->
             _ => None,
         },
     }
+}
+
+/// The value of a setting with a dot in its name, which is in lower case. Only the thresholds of `pg_trgm` have bounds.
+pub fn custom_value<'a>(name: &str, value: &'a str) -> SqlResult<Cow<'a, str>> {
+    if !Threshold::is_named(name) {
+        return Ok(value.into());
+    }
+    let message = match value.trim().parse::<f64>() {
+        Ok(number @ 0.0..=1.0) => return Ok(number.to_string().into()),
+        Ok(_) => format!("{value} is outside the valid range for parameter \"{name}\" (0 .. 1)"),
+        Err(_) => format!("invalid value for parameter \"{name}\": \"{value}\""),
+    };
+    Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
 }
