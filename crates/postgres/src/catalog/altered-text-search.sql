@@ -1,8 +1,9 @@
 -- Those of the configurations of text search that replicas have, which are no longer as initdb made them. It gives each of
 -- 19 kinds of token one dictionary: the language's stemmer to the six kinds of words, and otherwise `simple`. In `russian`,
--- words of ASCII are English. The list also has `unaccent`, if any dictionary of that name is not the extension's own.
+-- words of ASCII are English. The list also has `unaccent`, if any dictionary of that name is not the extension's own,
+-- and behind its schema each of the source's own configurations that has the name of a built-in one.
 SELECT coalesce(json_agg(name), '[]') FROM (
-    SELECT name FROM unnest(
+    SELECT name::text FROM unnest(
         '{simple, english, arabic, danish, dutch, finnish, french, german, hungarian, italian, norwegian, portuguese,
           romanian, russian, spanish, swedish, turkish}'::name[]
     ) AS name
@@ -20,4 +21,7 @@ SELECT coalesce(json_agg(name), '[]') FROM (
     UNION
     SELECT dictname FROM pg_ts_dict JOIN pg_ts_template ON pg_ts_template.oid = dicttemplate
     WHERE dictname = 'unaccent' AND (tmplname <> 'unaccent' OR concat(dictinitoption) <> 'rules = ''unaccent''')
+    UNION
+    SELECT nspname || '.' || cfgname FROM pg_ts_config JOIN pg_namespace ON pg_namespace.oid = cfgnamespace
+    WHERE pg_ts_config.oid >= $FIRST_OWN AND cfgname IN (SELECT cfgname FROM pg_ts_config WHERE oid < $FIRST_OWN)
 ) AS altered

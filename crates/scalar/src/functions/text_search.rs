@@ -1,5 +1,6 @@
 //! The functions and operators of [full-text search](freshet_value::known::text_search).
 
+use freshet_context::namespace::PG_CATALOG;
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::known::text_search::{Configuration, DEFAULT_WEIGHTS, Query, Vector, cover_density, headline, rank};
@@ -42,10 +43,7 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     })
     .optional(1),
     function("ts_headline", &[TEXT, QUERY, TEXT], TEXT, |a| marked(a, default_configuration(a)?, 0)).optional(1),
-    function("ts_headline", &[TEXT, TEXT, QUERY, TEXT], TEXT, |a| {
-        marked(a, Configuration::named(a.text(0)?, &a.context.locale)?, 1)
-    })
-    .optional(1),
+    function("ts_headline", &[TEXT, TEXT, QUERY, TEXT], TEXT, |a| marked(a, named(a.text(0)?, a)?, 1)).optional(1),
     function("numnode", &[QUERY], INT, |a| Ok(Value::Int(query(a, 0)?.nodes() as i64))),
 ];
 
@@ -56,11 +54,11 @@ pub(super) static OF_TEXT: &[Polymorphic] = &[function("@@", &[TEXT, QUERY], BOO
 
 /// The first of two arguments, or else the session's default.
 fn configuration(a: Arguments<'_>) -> SqlResult<Configuration<'_>> {
-    if a.values.len() == 2 { Configuration::named(a.text(0)?, &a.context.locale) } else { default_configuration(a) }
+    if a.values.len() == 2 { named(a.text(0)?, a) } else { default_configuration(a) }
 }
 
 fn default_configuration(a: Arguments<'_>) -> SqlResult<Configuration<'_>> {
-    Configuration::named(a.context.setting("default_text_search_config").unwrap_or_default(), &a.context.locale)
+    named(a.context.setting("default_text_search_config").unwrap_or_default(), a)
 }
 
 fn words(a: Arguments<'_>) -> SqlResult<&str> {
@@ -110,4 +108,16 @@ fn ranked(a: Arguments<'_>, weights: [f32; 4], first: usize) -> SqlResult<Value>
 fn marked(a: Arguments<'_>, configuration: Configuration<'_>, first: usize) -> SqlResult<Value> {
     let (query, options) = (query(a, first + 1)?, a.text_or(first + 2, "")?);
     headline(configuration, a.text(first)?, &query, options, &|| a.context.interrupt.check()).map(Value::Text)
+}
+
+/// The built-in configuration of this name, unless one of the source's own comes before it in the search path.
+fn named<'a>(name: &str, a: Arguments<'a>) -> SqlResult<Configuration<'a>> {
+    let locale = &a.context.locale;
+    let mut earlier = a.context.session.search_path.searched().take_while(|schema| *schema != PG_CATALOG);
+    match earlier
+        .find(|schema| locale.overrides.have_altered_text_search(&format!("{schema}.{}", name.to_ascii_lowercase())))
+    {
+        Some(schema) => Err(SqlError::unsupported(format_args!("the text search configuration \"{schema}.{name}\""))),
+        None => Configuration::named(name, locale),
+    }
 }

@@ -125,7 +125,8 @@ impl SourceOverrides {
             || self.to_answer(|| Question::Sequence(name.into())).other_names.sequences.contains(name)
     }
 
-    /// Whether the built-in configuration of text search with this name has been altered.
+    /// Whether the built-in configuration of text search with this name has been altered. Behind a schema,
+    /// whether that has a configuration of its own with a built-in one's name.
     pub fn have_altered_text_search(&self, name: &str) -> bool {
         self.general().other_names.altered_text_search.contains(name)
     }
@@ -158,6 +159,12 @@ impl SourceOverrides {
     /// Whether any schema has a view of this name.
     pub fn have_view_named(&self, name: &str) -> bool {
         self.to_answer(|| Question::ViewNamed(name.into())).has_view_named(name)
+    }
+
+    /// The schemas that have a view of this name.
+    pub fn schemas_with_view<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a str> {
+        let views = &self.to_answer(|| Question::Everything).views;
+        views.iter().filter(move |(_, listed, _)| listed == name).map(|(schema, ..)| &**schema)
     }
 
     pub fn have_type(&self, schema: &str, name: &str) -> bool {

@@ -1008,8 +1008,6 @@ async fn a_configuration_of_text_search_may_hide_a_built_in_one() {
     .await;
     let statements = ["SET search_path = public, pg_catalog", "SELECT to_tsvector('english', 'running')"];
     let answers = [Answers::to(&trio, &statements).await];
-    expect_failure("own-text-search-configuration-hides-no-built-in-one", Shows::Saying("'run':1"), async {
-        assert_right_or_refused(&answers)
-    })
-    .await;
+    assert_right_or_refused(&answers);
+    assert_eq!(trio.read(statements[1]).await, ["'run':1"]);
 }
