@@ -18,7 +18,6 @@ use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
 use crate::access::RoleStamp;
 use crate::activity::Detour;
-use crate::hidden::is_restricted;
 use crate::placement::{Length, take_long_poll};
 use crate::scalar::{Binder, SetSource};
 use crate::statement::{Context, OutputColumn, RowSink, Signature};
@@ -280,15 +279,11 @@ impl Bound {
 
     /// Why the query is being run as a report.
     fn detour(&self, context: &Context) -> Option<Detour> {
-        let may_hide_rows = |read: &TableRead| {
-            read.policy.is_some()
-                || matches!(read.meaning, Meaning::View { .. } | Meaning::Routine(_)) && is_restricted(context)
-        };
         let reason = match &self.action {
             Action::Analytical(detour) => return Some(detour.clone()),
             _ if !context.session.allows_nested_loops => ReportReason::Setting,
             // Whether a run is given up would tell how many hidden rows it has met.
-            _ if self.reads().iter().any(may_hide_rows) => return None,
+            _ if self.reads().iter().any(|read| read.may_hide_rows(context)) => return None,
             _ => ReportReason::Length,
         };
         Some(Detour { reason, obstacle: None })

@@ -45,6 +45,8 @@ pub struct Read {
 struct Explanation {
     lines: Vec<String>,
     options: Explain,
+    /// Whether a run [takes as long](ShortPlan::is_bounded) however many rows the tables have.
+    is_bounded: bool,
 }
 
 impl Read {
@@ -62,7 +64,8 @@ impl Read {
         let has_policy = reads.iter().any(|read| read.policy.is_some());
         refuse(&[(has_policy && explain.is_some_and(|it| it.analyzes), "EXPLAIN ANALYZE under a policy")])?;
         let plan = ShortPlan::new(tree, Planning { context, view })?;
-        let explanation = explain.map(|options| Explanation { lines: plan.explain(), options });
+        let explanation =
+            explain.map(|options| Explanation { lines: plan.explain(), options, is_bounded: plan.is_bounded() });
         let plan = plan.into_row_plan(parameters.len())?;
         // A report takes such a parameter for text, and clients rely on that.
         refuse(&[(
@@ -195,6 +198,10 @@ impl Read {
     ) -> SqlResult<Option<Tag>> {
         let mut rows_given = None;
         if explanation.options.analyzes {
+            // Whether a run is given up would tell how many hidden rows it has met. A report knows whether it hides any.
+            if !explanation.is_bounded && self.tables.iter().any(|read| read.may_hide_rows(execution.context)) {
+                return Ok(None);
+            }
             let Some(tag) = self.run(execution, &mut Discard).await? else { return Ok(None) };
             rows_given = Some(tag.rows());
         }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use freshet_context::hidden::is_restricted;
 use freshet_types::database::View;
 use freshet_types::{Table, TableName, ViewQuery};
 
@@ -61,6 +62,12 @@ impl TableRead {
             Meaning::Table(table) | Meaning::Parent(table) => Some(table),
             Meaning::View { .. } | Meaning::Routine(_) | Meaning::InSchema => None,
         }
+    }
+
+    /// Whether it may have rows that the session must learn nothing of, not even how many.
+    pub fn may_hide_rows(&self, context: &Context) -> bool {
+        self.policy.is_some()
+            || matches!(self.meaning, Meaning::View { .. } | Meaning::Routine(_)) && is_restricted(context)
     }
 
     /// Whether the name still means this definition, and the session may read the columns that are used.

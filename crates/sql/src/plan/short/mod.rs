@@ -123,6 +123,11 @@ impl ShortPlan {
         self.tree.runs_routines
     }
 
+    /// Whether it only looks up one whole key in each table.
+    pub fn is_bounded(&self) -> bool {
+        !self.tree.runs_routines && self.subqueries.iter().chain([&self.loops]).all(Loops::only_look_up_keys)
+    }
+
     /// Chooses between streaming the rows and gathering them. The statement has so many `parameters`.
     pub fn into_row_plan(mut self, parameters: usize) -> SqlResult<RowPlan> {
         // A call may turn out too long for this thread, and then no row must have been sent.

@@ -2,7 +2,7 @@
 
 use super::Trio;
 use super::locales::answer;
-use crate::harness::{Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for};
+use crate::harness::{assert_mentions, freshet, output_of, sql, wait_for};
 use crate::monitoring::page_in_browser;
 
 const SHOP: &str = "
@@ -115,8 +115,7 @@ async fn explain_analyze_does_not_tell_of_rows_that_a_view_hides() {
         answer(&bob, &format!("EXPLAIN ANALYZE {query}")).await.is_ok()
     };
     let (few, many) = (is_answered("few").await, is_answered("many").await);
-    let alike = async { assert_eq!(few, many, "only one is refused") };
-    expect_failure("explain-analyze-tells-of-a-views-hidden-rows", Shows::Saying("only one is refused"), alike).await;
+    assert_eq!(few, many, "only one is refused");
 }
 
 #[tokio::test]
