@@ -426,7 +426,8 @@ impl RoleStamp {
     }
 }
 
-fn denied(kind: &str, name: &str) -> SqlError {
+pub(crate) fn denied(kind: &str, name: &str) -> SqlError {
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {kind} {name}"))
+        .certain()
         .with_hint("This session has the rights of one of the source's roles. Run a GRANT there.")
 }

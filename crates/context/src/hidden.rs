@@ -35,7 +35,7 @@ pub fn without_values(error: SqlError) -> SqlError {
         SqlState::FEATURE_NOT_SUPPORTED => "something that the query computes is not supported",
         _ => "the query failed for one of the values that it computes",
     };
-    SqlError::new(state, message)
+    SqlError { cause: error.cause, ..SqlError::new(state, message) }
         .with_detail(
             "The cause is withheld, since it may quote what a policy, a view or a function hides from this role.",
         )

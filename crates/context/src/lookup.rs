@@ -10,10 +10,10 @@ use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, 
 use sqlparser::ast::ObjectName;
 
 use crate::Context;
-use crate::access::{Permit, Readable, Request, catalog_view_oid, narrower_path};
+use crate::access::{Permit, Readable, Request, RightsInForce, catalog_view_oid, denied, narrower_path};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::policies;
-use crate::rights::{Privileges, latest_view};
+use crate::rights::{Privileges, latest_view, rights_are_changing};
 use crate::system::names::{RELATIONS, kind_of_relation};
 use crate::system::{self, Age, SystemRelation, current_mirror, views};
 
@@ -33,6 +33,8 @@ const NODE_FUNCTIONS: [&str; 2] = ["pg_control_checkpoint", "pg_ls_waldir"];
 
 /// The extension's view of a server's statements. Behind it stands the node's own, whether or not the source has that.
 const STATEMENTS: &str = "pg_stat_statements";
+/// The name of the node's own.
+const OWN_STATEMENTS: &str = "freshet_statements";
 
 pub enum Found {
     Stored(Arc<Table>),
@@ -68,6 +70,7 @@ impl Reference<'_> {
         }
         // It comes last, so that it hides no table of that name.
         if self.table == STATEMENTS && self.schema.as_deref().is_none_or(|schema| schema == PG_CATALOG) {
+            check_may_read_statements(context, view)?;
             return Ok(Some(Allowed { found: own_statements(context), readable: Readable::All, policy: None }));
         }
         self.check_independent_of_path(context).map(|()| None)
@@ -245,22 +248,54 @@ fn find_exactly(
                 Readable::Columns { denial, .. } => return Err(SqlError::clone(&denial)),
             }
         }
+        Found::System(_) if name.table == OWN_STATEMENTS => {
+            check_may_read_statements(context, view).map(|()| Permit::default())?
+        }
         // It describes this node, and the source has no say in that.
         Found::System(_) => Permit::default(),
     };
     match (&found, &readable) {
-        (Found::View(_, query), Readable::All)
-            if name.table == STATEMENTS && query.sql.contains("pg_stat_statements(true)") =>
-        {
+        (Found::View(_, query), Readable::All) if name.table == STATEMENTS && is_of_extension(query) => {
+            check_may_call_statements(context, view)?;
             Ok(Some(Allowed { found: own_statements(context), readable, policy }))
         }
         _ => Ok(Some(Allowed { found, readable, policy })),
     }
 }
 
+fn is_of_extension(query: &ViewQuery) -> bool {
+    query.sql.contains("pg_stat_statements(true)")
+}
+
+/// Holds the node's record of statements, under any name, to the grants of the extension's view, if the source has that.
+fn check_may_read_statements(context: &Context, view: &dyn View) -> SqlResult<()> {
+    let overrides = &context.locale.overrides;
+    for schema in context.session.user.role.iter().flat_map(|_| overrides.schemas_with_view(STATEMENTS)) {
+        let name = TableName::new(schema, STATEMENTS);
+        let Some(query) = views::source_view(&name, overrides, view)?.filter(is_of_extension) else { continue };
+        let request = Request { name: &name, kind: "view", within: None };
+        if let Readable::Columns { denial, .. } = request.check(|| Ok(query.source_oid), context, view)?.readable {
+            return Err(SqlError::clone(&denial));
+        }
+        check_may_call_statements(context, view)?;
+    }
+    Ok(())
+}
+
+/// The extension's view calls a function of its own name, which may be closed too.
+fn check_may_call_statements(context: &Context, view: &dyn View) -> SqlResult<()> {
+    let Some(role) = context.session.user.current_role() else { return Ok(()) };
+    let rights = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?.rights;
+    let mut functions = context.locale.overrides.routines_named(STATEMENTS);
+    match functions.all(|it| it.executors.is_empty() || rights.roles.is_among(role, &it.executors)) {
+        true => Ok(()),
+        false => Err(denied("function", STATEMENTS)),
+    }
+}
+
 /// The node's record of statements, under the name that PostgreSQL's has.
 fn own_statements(context: &Context) -> Found {
-    let table = context.runtime.planner.system_tables().find(&TableName::new(PG_CATALOG, "freshet_statements"));
+    let table = context.runtime.planner.system_tables().find(&TableName::new(PG_CATALOG, OWN_STATEMENTS));
     let mut table = SystemRelation::computed(table.expect("every node has this table"));
     table.name.table = STATEMENTS.into();
     Found::System(table)

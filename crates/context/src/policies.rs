@@ -42,7 +42,7 @@ impl Guarded<'_> {
         if !context.setting("row_security").map_or(Ok(true), switch)? {
             let message =
                 format!("query would be affected by row-level security policy for table \"{}\"", self.name.table);
-            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).certain());
         }
         let policies = self.policies(&context.locale.overrides, view)?;
         let binding = Vec::from_iter(policies.iter().filter(|it| roles.is_among(reader, &it.roles)));

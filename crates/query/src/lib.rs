@@ -107,7 +107,7 @@ impl QueryEngine for Reports {
                 statement: statement.clone(),
                 parameters: parameters.to_vec(),
                 view,
-                context: framed,
+                context: framed.clone(),
                 row_reservation: row_reservation.clone(),
                 interrupt: calls.interrupt(),
             })
@@ -123,6 +123,7 @@ impl QueryEngine for Reports {
             unread: None,
             third_plan,
             first_error: None,
+            statement: Some(framed.into()),
             _calls: Some(calls),
         }))
     }
@@ -154,6 +155,7 @@ impl QueryEngine for Reports {
                 unread: None,
                 third_plan: None,
                 first_error: None,
+                statement: None,
                 _calls: None,
             };
             while let Some(next) = rows.next().await?
@@ -192,6 +194,8 @@ struct Rows {
     third_plan: Option<Box<ThirdPlan>>,
     /// The error for which the third plan was started.
     first_error: Option<SqlError>,
+    /// Its context, unless it is a function's query, whose rows go to no client.
+    statement: Option<Box<Context>>,
     _calls: Option<CallsGuard>,
 }
 
@@ -238,7 +242,14 @@ impl QueryRows for Rows {
                 }));
             }
             self.unread = None;
-            match self.next_batch().await.map_err(|it| if self.reads_hidden { without_values(it) } else { it })? {
+            let next = self.next_batch().await;
+            // An error may tell of a row too, unless it is a cancel or the like.
+            if let Some(context) = &self.statement
+                && !next.as_ref().is_err_and(|error| error.state.code().starts_with('5') && !error.is_the_sources())
+            {
+                context.confirm_mirror().await?;
+            }
+            match next.map_err(|it| if self.reads_hidden { without_values(it) } else { it })? {
                 Some(batch) => self.unread = Some((batch.clone(), 0..batch.num_rows())),
                 None => {
                     self.batches = None;

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use freshet_types::{SqlError, SqlResult};
-use freshet_value::typing::unbounded;
 use sqlparser::ast;
 use sqlparser::tokenizer::Token;
 
 use super::words::Words;
 use super::{Command, Wording, only_reads};
 use crate::error::syntax_error;
-use crate::types::{system_type, type_of};
+use crate::types::parameter_type;
 
 /// A statement under a name.
 #[derive(Debug)]
@@ -32,13 +31,7 @@ pub fn parse(words: &mut Words, text: &str, inner: Inner<'_>) -> SqlResult<Optio
     Ok(Some(if words.take("prepare transaction") {
         return Err(SqlError::unsupported("two-phase commit"));
     } else if words.take("prepare") {
-        let (name, types) = (
-            words.name()?,
-            words.bracketed(|words| {
-                let declared = words.data_type()?;
-                system_type(&declared).map_or_else(|| type_of(&declared), Ok).map(|ty| Some(unbounded(ty)))
-            })?,
-        );
+        let (name, types) = (words.name()?, words.bracketed(|words| parameter_type(&words.data_type()?).map(Some))?);
         words.expect("as")?;
         let statement = inner(words)?;
         use ast::Statement::{Delete, Insert, Query, Update};

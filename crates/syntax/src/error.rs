@@ -26,6 +26,7 @@ pub fn no_parameter(placeholder: impl Display) -> SqlError {
 
 pub fn too_many_rows() -> SqlError {
     SqlError::new(SqlState::CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression")
+        .certain()
 }
 
 pub fn expression_too_deep(depth_max: usize) -> SqlError {

@@ -11,5 +11,7 @@ pub fn no_such_setting(name: &str) -> SqlError {
         true => SqlError::unsupported(format_args!("the setting {name}")),
         false => SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\"")),
     };
+    // Only a name with a dot is sure to be none that a later PostgreSQL has.
+    let error = if name.contains('.') { error.certain() } else { error };
     error.with_hint("SHOW ALL lists those that Freshet has. Give one of your own a value with SET.")
 }

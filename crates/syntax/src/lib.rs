@@ -52,7 +52,7 @@ use sqlparser::ast;
 pub use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::Tokenizer;
+use sqlparser::tokenizer::{Token, Tokenizer};
 pub use template::{Template, Wording};
 use words::Words;
 
@@ -231,7 +231,8 @@ pub fn parse_query(text: &str) -> SqlResult<ast::Query> {
 pub fn parse_type(text: &str) -> Option<ast::DataType> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?;
     depth::check_tokens(&tokens).ok().filter(|maybe_deep| !maybe_deep)?;
-    Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_data_type().ok()
+    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
+    parser.parse_data_type().ok().filter(|_| parser.peek_token() == Token::EOF)
 }
 
 /// A reader's snapshot keeps its tables as they are, which is all that the weakest lock is for.

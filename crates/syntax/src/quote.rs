@@ -29,7 +29,7 @@ const LATER_KEYWORDS: [(u32, &str); 2] = [
 pub fn quote_name_in(name: &str, locale: &Locale) -> String {
     let mut later = LATER_KEYWORDS.iter().filter(|(since, _)| *since <= locale.conventions.major_version);
     if locale.conventions.quotes_all_names || later.any(|(_, words)| words.split(' ').any(|word| word == name)) {
-        format!("\"{}\"", name.replace('"', "\"\""))
+        enclosed("", name, '"', &['"'])
     } else {
         quote_name(name)
     }
@@ -39,11 +39,23 @@ pub fn quote_name(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase() || first == '_')
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').any(|word| word == name);
-    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if is_plain { name.to_owned() } else { enclosed("", name, '"', &['"']) }
 }
 
 pub fn quote_text(text: &str) -> String {
-    format!("{}'{}'", if text.contains('\\') { "E" } else { "" }, text.replace('\\', "\\\\").replace('\'', "''"))
+    enclosed(if text.contains('\\') { "E" } else { "" }, text, '\'', &['\\', '\''])
+}
+
+/// `text` between two of `quote`, with each of `doubled` twice. It makes no other copy, since a text may be huge.
+fn enclosed(prefix: &str, text: &str, quote: char, doubled: &[char]) -> String {
+    let mut out = String::with_capacity(prefix.len() + text.len() + text.matches(doubled).count() + 2);
+    out.extend(prefix.chars().chain([quote]));
+    for part in text.split_inclusive(doubled) {
+        out.push_str(part);
+        out.extend(part.chars().next_back().filter(|last| doubled.contains(last)));
+    }
+    out.push(quote);
+    out
 }
 
 /// The schema is left out if it is `public`.

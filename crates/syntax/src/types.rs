@@ -1,10 +1,10 @@
 //! Types, by the names that a statement gives them.
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
-use freshet_value::format::oid::{OID, kind_named};
+use freshet_value::format::oid::{OID, kind_named, name_type};
 use freshet_value::format::{catalog_name, types};
 use freshet_value::known::find_built_in;
-use freshet_value::typing::{array_type, unbounded};
+use freshet_value::typing::{array_type, element_type, is_string, unbounded};
 use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, Ident, ObjectName, TimezoneInfo};
 
 use crate::names::{INFORMATION_SCHEMA, PG_CATALOG, name_in_schema, system_type_name};
@@ -28,6 +28,18 @@ pub fn system_type(data_type: &DataType) -> Option<Type> {
         name if let Some(ty) = find_built_in(|_, known| known == name) => ty,
         name => Type::Oid(kind_named(name)?),
     })
+}
+
+/// The type of a parameter of `PREPARE`. One that would be plain text here, without its own limits, is refused.
+pub fn parameter_type(data_type: &DataType) -> SqlResult<Type> {
+    match system_type(data_type) {
+        _ if matches!(type_name(data_type).as_deref(), Some("name" | "sql_identifier")) => Ok(name_type()),
+        Some(ty) if is_string(element_type(ty).unwrap_or(ty)) => {
+            Err(SqlError::unsupported(format_args!("a parameter of type {data_type}")).with_hint("Declare it as text."))
+        }
+        Some(ty) => Ok(ty),
+        None => type_of(data_type).map(unbounded),
+    }
 }
 
 /// The name of one of the system's types. A domain of `information_schema` counts only with that schema.

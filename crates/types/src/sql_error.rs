@@ -25,13 +25,15 @@ pub type ErrorObjects = BTreeMap<u8, String>;
 /// What is known of whether a PostgreSQL source has the same error. It is not sent to clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ErrorCause {
-    /// Only its code can tell.
+    /// Nothing is known, so no handler of a function catches it.
     #[default]
     Unmarked,
     /// One of the source's functions has raised it, in its own words.
     Raised,
     /// The source may have none: it reads more spellings, or would not have come to that row.
     InDoubt,
+    /// PostgreSQL gives the same code for the same operation on the same values. Its words may differ.
+    Certain,
 }
 
 impl SqlError {
@@ -53,6 +55,16 @@ impl SqlError {
     /// Marks an error that the source [may not have](ErrorCause::InDoubt).
     pub fn in_doubt(self) -> SqlError {
         SqlError { cause: ErrorCause::InDoubt, ..self }
+    }
+
+    /// Marks an error that PostgreSQL [has too](ErrorCause::Certain), unless something is known of it already.
+    pub fn certain(self) -> SqlError {
+        if self.cause == ErrorCause::Unmarked { SqlError { cause: ErrorCause::Certain, ..self } } else { self }
+    }
+
+    /// Whether the source is known to have this error too. Only then may a function's handler catch it.
+    pub fn is_the_sources(&self) -> bool {
+        matches!(self.cause, ErrorCause::Raised | ErrorCause::Certain)
     }
 
     pub fn with_detail(self, detail: impl Into<Box<str>>) -> SqlError {
@@ -139,6 +151,7 @@ states! {
     b"22003" NUMERIC_VALUE_OUT_OF_RANGE,
     b"22004" NULL_VALUE_NOT_ALLOWED,
     b"22007" INVALID_DATETIME_FORMAT,
+    b"22009" INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
     b"22008" DATETIME_FIELD_OVERFLOW,
     b"22015" INTERVAL_FIELD_OVERFLOW,
     b"22011" SUBSTRING_ERROR,

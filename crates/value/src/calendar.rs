@@ -12,7 +12,7 @@ const DAYS: RangeInclusive<i64> = -2_440_588..=2_145_042_905;
 
 pub fn checked_date(days: i64) -> SqlResult<i32> {
     let days = DAYS.contains(&days).then_some(days as i32);
-    days.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "date out of range"))
+    days.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "date out of range").certain())
 }
 
 pub fn checked_timestamp(micros: i128) -> SqlResult<i64> {

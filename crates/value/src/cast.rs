@@ -133,7 +133,7 @@ fn convert(value: Value, from: Type, to: Type, locale: &Locale) -> SqlResult<Val
         (value, _) if is_text(to) => Value::Text(output(&value, from, locale)?),
 
         (Value::Int(value), Type::Oid(_)) => crate::format::oid::from_integer(value)
-            .ok_or_else(|| SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range"))?,
+            .ok_or_else(|| SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range").certain())?,
         (Value::Int(oid), Type::Int4) if matches!(from, Type::Oid(_)) => Value::Int((oid as i32).into()),
         (Value::Bool(value), Type::Int4) => Value::Int(value.into()),
         (Value::Int(value), Type::Bool) => Value::Bool(value != 0),
@@ -211,7 +211,7 @@ fn fit_text(mut text: String, length: usize, ty: Type, coercion: Coercion) -> Sq
     {
         if coercion != Coercion::Explicit && text[end..].bytes().any(|byte| byte != b' ') {
             let message = format!("value too long for type {}", type_name(ty));
-            return Err(SqlError::new(SqlState::STRING_DATA_RIGHT_TRUNCATION, message));
+            return Err(SqlError::new(SqlState::STRING_DATA_RIGHT_TRUNCATION, message).certain());
         }
         text.truncate(end);
     } else if matches!(ty, Type::Char(_)) {

@@ -14,11 +14,11 @@ pub fn check_length(bytes: usize) -> SqlResult<()> {
 }
 
 pub fn out_of_range(message: impl Into<String>) -> SqlError {
-    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).certain()
 }
 
 pub fn division_by_zero() -> SqlError {
-    SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+    SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero").certain()
 }
 
 /// The binder rules this out, so it can only come of a row that does not fit its table.

@@ -76,7 +76,7 @@ impl BitOr for Privileges {
 
 /// PostgreSQL's error for a word that names no privilege of the object.
 pub fn unrecognized(privilege: &str) -> SqlError {
-    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized privilege type: \"{privilege}\""))
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized privilege type: \"{privilege}\"")).certain()
 }
 
 /// One entry of a list.

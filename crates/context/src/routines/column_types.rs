@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_types::mirror::{Mirror, MirroredRelation};
 use freshet_types::{Lsn, SqlError, SqlResult, Type};
-use freshet_value::format::oid::system_type;
+use freshet_value::format::oid::{UNCHECKED_TEXTS, system_type};
 use freshet_value::format::type_oid;
 use parking_lot::RwLock;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -132,7 +132,7 @@ fn read_domains(catalog: &Catalog, context: &Context) -> SqlResult<FxHashMap<u32
     let citext =
         catalog.relations(context.runtime.planner.system_tables())?.types().find(|ty| matches!(ty, Type::Citext(_)));
     let type_of = |oid: &str| {
-        let oid = oid.parse().ok().filter(|oid| !NAMES_AND_CHARS.contains(oid))?;
+        let oid = oid.parse().ok().filter(|oid| !NAMES_AND_CHARS.contains(oid) && !UNCHECKED_TEXTS.contains(oid))?;
         system_type(oid).or(citext.filter(|&ty| type_oid(ty) == oid))
     };
     let describe = |outermost: &String| {

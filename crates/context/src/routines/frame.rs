@@ -15,6 +15,7 @@ use super::polling::Polling;
 use super::programs::Programs;
 use crate::interrupt::Interrupt;
 use crate::memory::footprint;
+use crate::system::confirming::MirrorReads;
 
 /// How many steps the calls of a short statement may take. A step is about one expression.
 const BRIEF_STEPS_MAX: isize = 8192;
@@ -48,6 +49,33 @@ pub struct Frame {
     index_steps_left: Option<Arc<AtomicIsize>>,
     /// The source's own types that the innermost function's definition names.
     pub types: Option<Arc<[Type]>>,
+    /// Whether a block of this call, or of one that encloses it, is running and has handlers.
+    pub guard: Guard,
+}
+
+/// Whether an error may meet a handler. A copy has the value of that moment, so a call changes only its own.
+#[derive(Default)]
+pub struct Guard(AtomicBool);
+
+impl Guard {
+    /// Whether any handler is in force.
+    pub fn is_on(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+
+    /// Runs `work` with a handler in force.
+    pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
+        let was_on = self.0.swap(true, Relaxed);
+        let outcome = work();
+        self.0.store(was_on, Relaxed);
+        outcome
+    }
+}
+
+impl Clone for Guard {
+    fn clone(&self) -> Guard {
+        Guard(self.is_on().into())
+    }
 }
 
 /// What all the calls of one statement share.
@@ -62,6 +90,7 @@ pub struct Calls {
     /// The bodies that there is no room to keep for longer than the statement.
     pub programs: Programs,
     pub polling: Polling,
+    pub mirror_reads: MirrorReads,
 }
 
 /// The results of calls that are not volatile, by the function and its arguments.
@@ -99,6 +128,7 @@ impl Frame {
             programs: Programs::default(),
             has_checked_domains: false.into(),
             polling: Polling::default(),
+            mirror_reads: MirrorReads::default(),
         })
     }
 
@@ -113,6 +143,7 @@ impl Frame {
             programs: Programs::default(),
             has_checked_domains: false.into(),
             polling: Polling::default(),
+            mirror_reads: MirrorReads::default(),
         };
         (Frame::of(calls), CallsGuard(interrupt))
     }
@@ -124,6 +155,11 @@ impl Frame {
     /// The statement's snapshot. An index's expression has none.
     pub fn view(&self) -> Option<&dyn View> {
         self.calls.as_ref().map(|calls| &*calls.view)
+    }
+
+    /// Notes that the statement [reads rows of a table](MirrorReads::note_rows).
+    pub fn note_rows(&self) {
+        self.calls.iter().for_each(|calls| calls.mirror_reads.note_rows());
     }
 
     /// Goes one call deeper. One that belongs to no statement gets a budget of its own.

@@ -8,7 +8,7 @@ use freshet_types::{
     Declared, EnumType, Interned, Limit, OpaqueType, SqlError, SqlResult, SqlState, TableName, Type, TypeFacts,
 };
 use freshet_value::composite::built_in_name;
-use freshet_value::format::oid::system_type;
+use freshet_value::format::oid::{UNCHECKED_TEXTS, system_type};
 use freshet_value::format::{type_oid, with_modifier};
 use freshet_value::known::{Known, find_built_in};
 use freshet_value::typing::{array_type, common, element_type, unbounded};
@@ -114,6 +114,9 @@ impl Types<'_> {
         }
         if is_void(oid) {
             return Ok(void());
+        }
+        if UNCHECKED_TEXTS.contains(&oid) {
+            return Err(self.refusal("an aclitem or a pg_node_tree"));
         }
         if let Some(ty) = system_type(oid).or_else(|| find_built_in(|known, _| known == oid)) {
             return Ok(ty);

@@ -64,14 +64,29 @@ impl Index {
 #[derive(Default)]
 pub struct AwaitedMark(pub(super) Mutex<Option<(Timestamp, Lsn)>>);
 
-/// The last snapshot in which a session has read a sequence, and the source's position by then.
+/// The positions of the source's that a session's readings beside the stream must have reached.
 #[derive(Default)]
-pub struct AwaitedPosition(Mutex<Option<(Lsn, Lsn)>>);
+pub struct AwaitedPosition {
+    /// The last snapshot in which it has read a sequence, and the source's position by then.
+    of_sequences: Mutex<Option<(Lsn, Lsn)>>,
+    last_wait: Mutex<Lsn>,
+}
 
 impl AwaitedPosition {
+    /// Notes that the session has waited for every commit up to `position`.
+    pub fn note_wait(&self, position: Lsn) {
+        let mut last = self.last_wait.lock();
+        *last = position.max(*last);
+    }
+
+    /// The latest position that the session has waited for.
+    pub fn last_wait(&self) -> Lsn {
+        *self.last_wait.lock()
+    }
+
     /// A position of the source's that is no earlier than `snapshot`. The first will do again, so a dump waits only once.
     pub fn after(&self, snapshot: Lsn, present: Lsn) -> Lsn {
-        let mut known = self.0.lock();
+        let mut known = self.of_sequences.lock();
         known.take_if(|(of, _)| *of != snapshot);
         known.get_or_insert((snapshot, present)).1
     }

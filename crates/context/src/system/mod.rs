@@ -3,6 +3,7 @@
 
 mod catalog;
 mod clauses;
+pub mod confirming;
 pub mod names;
 mod reading;
 mod relations;

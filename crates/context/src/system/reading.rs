@@ -15,6 +15,7 @@ use freshet_value::known::position::PG_LSN;
 use freshet_value::locale::Locale;
 
 use super::catalog::{Age, Catalog, Entries, Index};
+use super::confirming::is_marked;
 use super::verifiers::Verifiers;
 use super::{ColumnType, SystemTable};
 use crate::Context;
@@ -35,6 +36,15 @@ pub(crate) fn current_mirror(view: &dyn View, context: &Context) -> SqlResult<Mi
         catalog.note_reading(Age::OlderMirror)?;
     }
     Ok(mirror)
+}
+
+impl Context {
+    /// Returns once a report may show all that it has [read of the mirror](super::confirming) so far.
+    pub async fn confirm_mirror(&self) -> SqlResult<()> {
+        let Some(calls) = self.frame.calls.as_ref().filter(|_| self.has_source()) else { return Ok(()) };
+        let (waited_for, latest) = (self.session.awaited_position.last_wait(), || latest_view(&*self.runtime.database));
+        calls.mirror_reads.confirm(&*calls.view, waited_for, latest).await
+    }
 }
 
 /// The error of a statement that a later mirror may serve. Its session tries it again for a while.
@@ -103,6 +113,14 @@ impl Catalog {
         self.grants.get_or_init(read).clone()
     }
 
+    /// Notes that an answer rests on the [grants](Catalog::grants) in this system table. Those that decide what a replica
+    /// lets a role read `are_marked`.
+    pub fn note_grants(&self, table: &str, are_marked: bool, context: &Context) {
+        if let Some(calls) = &context.frame.calls {
+            calls.mirror_reads.note(&TableName::new(super::PG_CATALOG, table), &self.view, are_marked);
+        }
+    }
+
     /// The key is the text of its columns, with spaces between. The outer `None` is a key that no row has.
     pub fn look_up(&self, index: Index, key: &str, context: &Context) -> SqlResult<Option<Option<String>>> {
         Ok(self.entries(index, context)?.get(key).cloned())
@@ -128,7 +146,7 @@ impl Catalog {
             let place = |&name| table.columns.iter().position(|column| column.name == name);
             let wanted: Option<Vec<_>> = index.key.iter().chain([&index.value]).map(place).collect();
             let wanted = wanted.ok_or_else(|| SqlError::unsupported(format_args!("this use of {name}")))?;
-            table.scan(&wanted, &*self.view, context, |row| {
+            table.scan(&wanted, &self.view, context, |row| {
                 let text = |(value, &at): (&Value, &usize)| {
                     (!value.is_null()).then(|| output(value, table.columns[at].ty, Locale::c())).transpose()
                 };
@@ -197,7 +215,7 @@ impl SystemRelation {
     pub fn scan(
         &self,
         wanted: &[usize],
-        view: &dyn View,
+        view: &Arc<dyn View>,
         context: &Context,
         mut take: impl FnMut(&[Value]) -> SqlResult<()>,
     ) -> SqlResult<()> {
@@ -209,6 +227,11 @@ impl SystemRelation {
                 take(&wanted.iter().map(value).collect::<SqlResult<Vec<_>>>()?)
             }),
             Rows::Mirrored(relation) => {
+                if let Some(calls) = &context.frame.calls {
+                    let are_marked = wanted.iter().all(|&at| is_marked(&self.name, &self.columns[at].name));
+                    calls.mirror_reads.note(&self.name, view, are_marked && !wanted.is_empty());
+                }
+                let view = &**view;
                 let verifiers = Verifiers::among(&self.name, relation, wanted, view, context)?;
                 let is_withheld = |at: &usize| {
                     relation.columns[*at].is_withheld && verifiers.as_ref().is_none_or(|it| it.column != *at)

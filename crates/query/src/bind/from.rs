@@ -104,6 +104,7 @@ impl Binder<'_> {
                         let Allowed { found, readable, policy } = self.find(&table)?;
                         match found {
                             Found::Stored(table) => {
+                                self.context.frame.note_rows();
                                 check_alias(alias.as_ref(), !table.excluded_columns.is_empty())?;
                                 self.stored(table.clone(), is_only(name), policy)?
                                     .held_to(&readable, table.column_numbers())

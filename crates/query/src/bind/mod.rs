@@ -290,7 +290,8 @@ impl<'a> Binder<'a> {
                 options.columns().into_iter().map(|it| Member { name: it.name, of: Descriptor::plain(it.ty) });
             return Ok(Report { plan, columns: columns.collect(), reads_hidden, explain, has_third_plan: false });
         }
-        let relation = self.with_oids_as_names(relation)?;
+        // A function's own queries keep their types.
+        let relation = if self.context.frame.depth == 0 { self.with_oids_as_names(relation)? } else { relation };
         let columns = relation
             .attributes
             .into_iter()

@@ -1,6 +1,7 @@
 //! OVER clauses, and the functions that exist only over a window.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -10,7 +11,10 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
     when,
 };
+use freshet_sql::routines::Frame;
 use freshet_sql::scalar::{Purpose, frame_distance, frame_place};
+use freshet_sql::statement::Context;
+use freshet_sql::syntax::walk;
 use freshet_types::{Declared, Interval, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::interval::negate;
 use freshet_value::locale::Derivation;
@@ -378,15 +382,29 @@ impl Binder<'_> {
         let mut value = self.expr(value)?;
         value.collation = Derivation::common([(Some(value.ty), &value.collation), (None, &Derivation::Default)])?;
         let default = self.expr_or(literal, value.ty)?;
-        if value.declared == Declared::Base || default.expr.as_literal().is_some_and(ScalarValue::is_null) {
+        // A parameter would have only the base type once the statement runs.
+        let is_parameter = walk::visit_expressions(literal, break_at_parameter).is_break();
+        if value.declared == Declared::Base
+            || !is_parameter && default.expr.as_literal().is_some_and(ScalarValue::is_null)
+        {
             return Ok((vec![value.expr.clone(), default.expr], value));
         }
         let has_precision =
             |ty| matches!(ty, Type::Timestamp | Type::TimestampTz | Type::Time | Type::Interval | Type::Array(_));
         let is_unknown = has_precision(value.ty)
-            || value.declared == Declared::Unknown && matches!(value.ty, Type::Numeric(_) | Type::Char(_));
-        refuse(is_unknown, format_args!("a quoted default in {name} of this domain"))?;
+            || matches!(value.ty, Type::Varchar(Some(_)) | Type::Char(_))
+            || is_parameter
+            || self.may_be_constrained(value.declared)?;
+        refuse(is_unknown, format_args!("a quoted default or a parameter in {name} of this domain"))?;
         Ok((vec![value.expr.clone(), self.cast(default, value.ty)?], value))
+    }
+
+    /// Whether a value of this type may have to pass a check, or be cut, beyond what its [`Type`] says.
+    fn may_be_constrained(&self, declared: Declared) -> SqlResult<bool> {
+        let Declared::Domain(oid) = declared else { return Ok(true) };
+        let frame = Frame::brief(self.view.clone(), self.context.interrupt.clone());
+        let context = &Context { frame, ..self.context.clone() };
+        Ok(!context.runtime.planner.column_types().domain(oid, context)?.conditions.is_empty())
     }
 
     fn integer(&mut self, expr: &ast::Expr, ty: Type, clause: &'static str) -> SqlResult<i64> {
@@ -433,4 +451,11 @@ pub fn misplaced(clause: &str) -> SqlError {
 
 fn windowing_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::WINDOWING_ERROR, message)
+}
+
+fn break_at_parameter(expr: &ast::Expr) -> ControlFlow<()> {
+    match expr {
+        ast::Expr::Value(literal) if matches!(literal.value, ast::Value::Placeholder(_)) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    }
 }

@@ -150,7 +150,7 @@ fn read(failure: &str) -> SqlError {
     let mut parts = failure.splitn(5, '\0');
     let state = parts.next().and_then(SqlState::of_code).expect("a failure begins with its code");
     let number = parts.next().and_then(|it| it.parse::<usize>().ok()).expect("its cause comes next");
-    let cause = [ErrorCause::Unmarked, ErrorCause::Raised, ErrorCause::InDoubt][number];
+    let cause = [ErrorCause::Unmarked, ErrorCause::Raised, ErrorCause::InDoubt, ErrorCause::Certain][number];
     let mut part = || parts.next().filter(|it| !it.is_empty());
     let (hint, detail) = (part().map(Into::into), part().map(Into::into));
     // Each object ends in a zero byte, and one more ends the list.

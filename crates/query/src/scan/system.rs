@@ -55,7 +55,7 @@ impl TableProvider for SystemScan {
         let wanted: Vec<_> = projection.iter().copied().filter(|&index| index < columns.len()).collect();
         let (mut builders, mut rows): (Vec<_>, _) =
             (wanted.iter().map(|&at| Builder::new(columns[at].ty, 0)).collect(), 0);
-        let scanned = self.table.scan(&wanted, &*self.view, &self.context, |row| {
+        let scanned = self.table.scan(&wanted, &self.view, &self.context, |row| {
             rows += 1;
             Ok(builders.iter_mut().zip(row).try_for_each(|(builder, value)| builder.push(value.into()).map(drop))?)
         });

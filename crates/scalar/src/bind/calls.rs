@@ -140,9 +140,9 @@ impl Binder<'_> {
         if let Some(value) = self.zoned_time_call(name, &arguments)? {
             return Ok(value);
         }
+        let arguments = arguments.into_iter().map(|it| self.as_argument_of(name, it)).collect::<SqlResult<Vec<_>>>()?;
         let given: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         if let Some(call) = PolymorphicCall::resolve(name, &given)? {
-            let arguments = arguments.into_iter().map(|it| self.as_argument_of(name, it)).collect::<SqlResult<_>>()?;
             return self.polymorphic(call, arguments);
         }
         let function = match Function::resolve(name, &given) {

@@ -12,6 +12,9 @@ use super::{Binder, Purpose, Typed, refuse_nondeterministic};
 use crate::functions::CollationUse;
 use crate::{Expr, GenericCall, PolymorphicCall};
 
+/// The functions whose arguments are all arrays of one type, or its elements.
+const PUT_IN_ARRAYS: [&str; 6] = ["||", "array_append", "array_prepend", "array_cat", "array_replace", "array_remove"];
+
 impl Binder<'_> {
     pub(super) fn polymorphic(&mut self, mut call: PolymorphicCall, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let derived = Derivation::of_all(arguments.iter().map(|argument| &argument.collation))?;
@@ -34,7 +37,13 @@ impl Binder<'_> {
         let has_array = call.types.iter().chain([&call.returns]).any(|ty| element_type(*ty).is_some());
         let declared = Declared::through_array(arguments.iter().filter(|_| has_array).map(|it| it.declared));
         let is_fitted = |(value, ty): (&Typed, &Type)| is_open_with_values(value) && may_be_fitted(*ty);
-        if declared != Declared::Base && arguments.iter().zip(&call.types).any(is_fitted) {
+        // One that goes into the result may break a constraint too, whatever its type.
+        let has_elements = arguments.iter().any(|it| {
+            it.declared == Declared::Unknown || it.declared != Declared::Base && it.ty.and_then(element_type).is_none()
+        });
+        let is_put_in =
+            has_elements && PUT_IN_ARRAYS.contains(&call.function.name) && arguments.iter().any(is_open_with_values);
+        if declared != Declared::Base && (is_put_in || arguments.iter().zip(&call.types).any(is_fitted)) {
             return Err(fitted_literal());
         }
         let is_array = |ty: &Type| element_type(*ty).is_some();

@@ -172,7 +172,7 @@ impl Binder<'_> {
 
     /// A function that writes its arguments as text is given their names.
     pub(super) fn as_argument_of(&mut self, function: &str, value: Typed) -> SqlResult<Typed> {
-        let writes = function.contains("json")
+        let writes = function.contains("json") && !value.is_vector()
             || ["format", "concat_ws", "quote_literal", "quote_nullable"].contains(&function)
             || function == "array_to_string" && value.ty.and_then(named_kind).is_some();
         if writes { self.oid_as_name(value) } else { Ok(value) }

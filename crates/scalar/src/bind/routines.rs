@@ -16,6 +16,7 @@ use freshet_value::locale::Derivation;
 use freshet_value::typing::{array_type, element_type, is_collatable, is_string, unbounded};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName};
 
+use super::domains::check_polymorphic_literals;
 use super::extensions::stand_in;
 use super::{Binder, Denial, Typed, system_type};
 use crate::routines::{
@@ -351,7 +352,9 @@ impl<'a> Binder<'a> {
         let mut inputs = Vec::new();
         let written =
             choice.places.iter().zip(&choice.wanted).zip(arguments).map(|((&place, &oid), it)| (place, oid, it));
-        for (place, oid, value) in written.chain(defaults) {
+        let all = Vec::from_iter(written.chain(defaults));
+        check_polymorphic_literals(all.iter().map(|(_, oid, value)| (*oid, value)))?;
+        for (place, oid, value) in all {
             inputs.push((place, self.as_parameter(value, oid, &types)?));
         }
         inputs.sort_by_key(|(place, _)| *place);

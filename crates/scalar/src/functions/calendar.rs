@@ -67,9 +67,13 @@ fn zone_of(a: Arguments<'_>, ty: Type) -> &TimeZone {
 fn make_date(a: Arguments<'_>) -> SqlResult<i32> {
     let (year, month, day) = (a.integer(0)?, a.integer(1)?, a.integer(2)?);
     let date = NaiveDate::from_ymd_opt((year + i64::from(year < 0)) as i32, month as u32, day as u32);
-    date.filter(|_| year != 0 && year > -4714)
-        .map(|date| date.to_epoch_days())
-        .ok_or_else(|| out_of_range("date field value"))
+    date.filter(|_| year != 0 && year > -4714).map(|date| date.to_epoch_days()).ok_or_else(|| {
+        match out_of_range("date field value") {
+            // PostgreSQL has later years than the calendar here.
+            error if year > 9999 => error,
+            error => error.certain(),
+        }
+    })
 }
 
 fn make_time(a: Arguments<'_>, first: usize) -> SqlResult<i64> {
@@ -77,7 +81,7 @@ fn make_time(a: Arguments<'_>, first: usize) -> SqlResult<i64> {
         (a.integer(first)?, a.integer(first + 1)?, (a.float(first + 2)? * 1e6).round_ties_even());
     let fits = (0..=24).contains(&hours) && (0..60).contains(&minutes) && (0.0..=60e6).contains(&micros);
     let time = fits.then(|| hours * MICROS_PER_HOUR + minutes * MICROS_PER_MINUTE + micros as i64);
-    time.filter(|time| *time <= MICROS_PER_DAY).ok_or_else(|| out_of_range("time field value"))
+    time.filter(|time| *time <= MICROS_PER_DAY).ok_or_else(|| out_of_range("time field value").certain())
 }
 
 fn make_timestamp(a: Arguments<'_>) -> SqlResult<Value> {

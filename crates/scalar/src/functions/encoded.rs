@@ -1,13 +1,30 @@
 //! Functions of text whose results depend on the source's [`Encoding`]. Each gives the source's result, or refuses.
 
 use freshet_types::{SqlResult, Value};
+use freshet_value::error::check_length;
 use freshet_value::locale::Encoding;
 
 use super::{Arguments, Body, md5, text};
 
 const NAME_BYTES_MAX: usize = 63;
+/// After a longer result, a statement looks whether it is still wanted.
+const LONG_BYTES_MIN: usize = 64 << 10;
 
+/// Calls any built-in function. No result is longer than a value may be, so calls within each other cannot go on doubling.
 pub(super) fn call(body: Body, a: Arguments<'_>) -> SqlResult<Value> {
+    let result = in_encoding(body, a)?;
+    let bytes = match &result {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    };
+    if bytes > LONG_BYTES_MIN {
+        check_length(bytes).and_then(|()| a.context.interrupt.check())?;
+    }
+    Ok(result)
+}
+
+fn in_encoding(body: Body, a: Arguments<'_>) -> SqlResult<Value> {
     let encoding = a.context.locale.conventions.encoding;
     if encoding == Encoding::Utf8 {
         return body(a);

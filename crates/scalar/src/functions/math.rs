@@ -157,7 +157,8 @@ fn square_root(a: Arguments<'_>) -> SqlResult<Value> {
         return Err(SqlError::new(
             SqlState::INVALID_ARGUMENT_FOR_POWER,
             "cannot take square root of a negative number",
-        ));
+        )
+        .certain());
     }
     float(a, f64::sqrt)
 }
@@ -166,7 +167,7 @@ fn power(a: Arguments<'_>) -> SqlResult<Value> {
     let (base, exponent) = (a.float(0)?, a.float(1)?);
     if base == 0.0 && exponent < 0.0 || base < 0.0 && exponent.fract().abs() > 0.0 {
         let message = format!("{base} raised to the power {exponent} is not a real number");
-        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_POWER, message));
+        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_POWER, message).certain());
     }
     let infinite = base.is_infinite() || exponent.is_infinite();
     check_float(base.powf(exponent), infinite, infinite || base == 0.0).map(Value::Float)
@@ -179,7 +180,9 @@ fn exponential(a: Arguments<'_>) -> SqlResult<Value> {
 
 fn logarithm(a: Arguments<'_>) -> SqlResult<Value> {
     if a.float(0)? <= 0.0 {
-        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_LOG, "only a positive number has a logarithm"));
+        return Err(
+            SqlError::new(SqlState::INVALID_ARGUMENT_FOR_LOG, "only a positive number has a logarithm").certain()
+        );
     }
     float(a, f64::ln)
 }
@@ -192,7 +195,7 @@ fn scaled(a: Arguments<'_>, function: fn(f64) -> f64) -> SqlResult<Value> {
 fn within_domain(a: Arguments<'_>, function: fn(f64) -> f64) -> SqlResult<Value> {
     match (a.float(0)?, function(a.float(0)?)) {
         (x, y) if y.is_nan() && !x.is_nan() => {
-            Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range"))
+            Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range").certain())
         }
         (_, y) => Ok(Value::Float(y)),
     }
@@ -245,7 +248,7 @@ fn bucket(a: Arguments<'_>) -> SqlResult<Value> {
     let is_bounded = [1, 2].into_iter().all(|index| special(index).is_none_or(f64::is_finite));
     if count <= 0 || direction.is_eq() || !is_bounded || version < 19 && special(0).is_some_and(f64::is_nan) {
         let message = "width_bucket takes a number, two finite bounds that differ, and a count above zero";
-        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_WIDTH_BUCKET, message));
+        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_WIDTH_BUCKET, message).certain());
     }
     if compare(a.field(0), a.field(1)) == direction {
         return Ok(Value::Int(0));

@@ -39,7 +39,7 @@ fn network(a: Arguments<'_>, index: usize) -> SqlResult<Network> {
 fn with_bits(a: Arguments<'_>) -> SqlResult<Network> {
     let bits = Some(a.integer(1)?).filter(|bits| *bits != -1).map(|bits| u8::try_from(bits).unwrap_or(u8::MAX));
     Network::new(network(a, 0)?.address, bits)
-        .ok_or_else(|| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "invalid mask length"))
+        .ok_or_else(|| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "invalid mask length").certain())
 }
 
 fn test(a: Arguments<'_>, holds: fn(Network, Network) -> bool) -> SqlResult<Value> {

@@ -69,13 +69,13 @@ fn current(a: Arguments<'_>) -> SqlResult<Value> {
 
 fn change(a: Arguments<'_>) -> SqlResult<Value> {
     if a.values[0].is_null() {
-        return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
+        return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name").certain());
     }
     let (name, value) = (a.text(0)?.to_ascii_lowercase(), (!a.values[1].is_null()).then(|| a.text(1)).transpose()?);
     let is_definer = a.context.session.user.assumed_role.as_ref().is_some_and(|role| role.is_definer);
     if is_definer && matches!(&*name, "role" | "session_authorization") {
         let message = format!("cannot set parameter \"{name}\" within security-definer function");
-        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).certain());
     }
     let mut changes = a.context.session.setting_changes.lock();
     let bytes: usize = changes.iter().filter_map(|change| change.value.as_ref()).map(String::len).sum();

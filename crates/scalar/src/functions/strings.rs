@@ -80,16 +80,19 @@ fn printed(a: Arguments<'_>, index: usize) -> SqlResult<Option<String>> {
 }
 
 fn literal(a: Arguments<'_>) -> SqlResult<Value> {
-    match cast(a.values[0].clone(), a.types[0], Text, Coercion::Explicit, &a.context.locale)? {
-        Value::Text(value) => text(quote_text(&value)),
-        _ => text("NULL"),
-    }
+    let value = match a.types[0] {
+        Text => Cow::Borrowed(&a.values[0]),
+        ty => Cow::Owned(cast(a.values[0].clone(), ty, Text, Coercion::Explicit, &a.context.locale)?),
+    };
+    let Value::Text(value) = &*value else { return text("NULL") };
+    check_length(value.len() + value.matches(['\\', '\'']).count())?;
+    text(quote_text(value))
 }
 
 fn overlay(a: Arguments<'_>, length: i64) -> SqlResult<Value> {
     let (source, start) = (a.text(0)?, a.integer(2)? - 1);
     let kept = usize::try_from(start)
-        .map_err(|_| SqlError::new(SqlState::SUBSTRING_ERROR, "negative substring length not allowed"))?;
+        .map_err(|_| SqlError::new(SqlState::SUBSTRING_ERROR, "negative substring length not allowed").certain())?;
     let after = source.chars().skip((start + length).max(0) as usize);
     text(source.chars().take(kept).chain(a.text(1)?.chars()).chain(after).collect::<String>())
 }
@@ -145,13 +148,15 @@ fn format(a: Arguments<'_>) -> SqlResult<Value> {
             options.split_once('$').map_or((None, options), |(position, width)| (Some(position), width));
         index = position.map_or(Ok(index + 1), str::parse).map_err(|_| refuse())?;
         if !(1..a.values.len()).contains(&index) {
-            return Err(invalid("too few arguments for format()"));
+            return Err(invalid("too few arguments for format()").certain());
         }
         let value = match (kind, printed(a, index)?) {
             ('s', value) => value.unwrap_or_default(),
             ('L', value) => value.map_or("NULL".to_owned(), |value| quote_text(&value)),
             ('I', Some(name)) => quote_name_in(&name, &a.context.locale),
-            ('I', None) => return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "an identifier cannot be null")),
+            ('I', None) => {
+                return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "an identifier cannot be null").certain());
+            }
             _ => return Err(refuse()),
         };
         let size: usize = format!("0{}", width.trim_start_matches('-')).parse().map_err(|_| refuse())?;
@@ -193,7 +198,14 @@ fn decode(a: Arguments<'_>) -> SqlResult<Value> {
         "hex" => parse_text(&format!("\\x{source}"), Bytea, Locale::c()),
         "base64" => {
             let decoded = STANDARD.decode(source.replace([' ', '\t', '\n', '\r'], ""));
-            decoded.map(Value::Bytes).map_err(|cause| invalid(format!("invalid base64: {cause}")))
+            // PostgreSQL takes stray last bits, and padding in the middle.
+            let is_foreign = |it: char| !it.is_ascii_alphanumeric() && !"+/= \t\n\r".contains(it);
+            let symbols = source.bytes().filter(|byte| !byte.is_ascii_whitespace()).count();
+            let is_certain = source.contains(is_foreign) || symbols % 4 != 0;
+            decoded.map(Value::Bytes).map_err(|cause| {
+                let error = invalid(format!("invalid base64: {cause}"));
+                if is_certain { error.certain() } else { error.in_doubt() }
+            })
         }
         other => Err(SqlError::unsupported(format_args!("decoding \"{other}\""))),
     }

@@ -118,7 +118,7 @@ fn substring(a: Arguments<'_>) -> SqlResult<Value> {
     let first = a.integer(1)? - 1;
     let length = if a.values.len() > 2 { a.integer(2)? } else { u32::MAX.into() };
     if length < 0 {
-        return Err(SqlError::new(SqlState::SUBSTRING_ERROR, "negative substring length not allowed"));
+        return Err(SqlError::new(SqlState::SUBSTRING_ERROR, "negative substring length not allowed").certain());
     }
     let (start, end) = (at_least_zero(first), at_least_zero(first + length));
     if let Value::Bytes(bytes) = &a.values[0] {
@@ -151,7 +151,7 @@ fn position(a: Arguments<'_>) -> SqlResult<Value> {
 fn split_part(a: Arguments<'_>) -> SqlResult<Value> {
     let (source, separator, field) = (a.text(0)?, a.text(1)?, a.integer(2)?);
     if field == 0 {
-        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "field position must not be zero"));
+        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "field position must not be zero").certain());
     }
     if separator.is_empty() {
         return text(if field.abs() == 1 { source } else { "" });

@@ -12,6 +12,7 @@ use freshet_value::typing::{element_type, unbounded};
 use super::descriptor::Descriptor;
 use super::domains::Domains;
 use super::immutable::{converts_alike_everywhere, depends_on_session};
+use super::object_names::with_names;
 use crate::Function;
 
 const MICROS_PER_SECOND: i64 = 1_000_000;
@@ -27,7 +28,8 @@ pub fn assign(
     if context.frame.is_for_index() && from.ty != to.ty && !converts_alike_everywhere(from.ty, to.ty) {
         return Err(depends_on_session());
     }
-    let mut value = convert(value, from.ty, to.ty, &context.locale)?;
+    let (given, value) = with_names(value, from.ty, to.ty, context)?;
+    let mut value = convert(value, given, to.ty, &context.locale)?;
     if to.facts.limit != Limit::None && to.facts.limit != from.facts.limit {
         value = limited(value, to.ty, &to.facts.limit, context)?;
     }

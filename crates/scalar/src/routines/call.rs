@@ -95,6 +95,8 @@ impl RoutineCall {
         match context.frame.calls.as_ref().filter(|_| !may_differ) {
             Some(calls) => {
                 let mut key = self.identity.to_vec();
+                // Beneath a handler a call is held to more, and may be refused.
+                key.push(context.frame.guard.is_on().into());
                 values.iter().for_each(|value| Field::from(value).encode(&mut key));
                 calls.remembered(key, || self.run(values, context))
             }
@@ -115,6 +117,7 @@ impl RoutineCall {
         let result = self.run(values, &context).ok()?;
         if context.frame.calls.is_some_and(|own| own.polling.has_read()) {
             calls.polling.note_read().ok()?;
+            calls.mirror_reads.note_rows();
         }
         Some(result)
     }

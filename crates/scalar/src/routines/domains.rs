@@ -86,8 +86,8 @@ fn check_of(domain: &str, conditions: &[String], collation: Option<&str>, origin
             (path[0] == "value").then_some(Meaning { parameter: 0, parts: 1 })
         });
         let state = if condition == NOT_NULL { SqlState::NOT_NULL_VIOLATION } else { SqlState::CHECK_VIOLATION };
-        let violation = SqlError::new(state, format!("value for domain {domain} violates its constraint"));
-        constraints.push((Fragment::new(query, origin.clone()), violation));
+        let violation = SqlError::new(state, format!("value for domain {domain} violates its constraint")).certain();
+        constraints.push((Fragment::of_expression(query, origin.clone()), violation));
     }
     let collation = Some(collation.unwrap_or(CollationDefinition::DEFAULT).into());
     let facts = TypeFacts { collation, ..TypeFacts::default() };

@@ -1,4 +1,4 @@
-//! The parts of a function's query that rest on its variables alone.
+//! The parts of a function's query that rest on no row.
 //!
 //! PostgreSQL's `eval_const_expressions` computes those while it plans, so they fail even if no row needs them:
 //!
@@ -6,8 +6,10 @@
 //! PERFORM FROM t WHERE id < 0 AND id = x::int;  -- 22P02 if x is 'z'
 //! ```
 //!
-//! A replica computes them when a row does. Within a block that has handlers, the difference would be another answer, so
-//! there each part is also computed by itself.
+//! To estimate a condition, `estimate_expression_value` also computes a stable operand, as in `id = current_setting('a.b')::int`.
+//!
+//! A replica computes them when a row does. Beneath a handler the difference would be another answer, so there each part
+//! is also computed by itself.
 
 use std::ops::ControlFlow;
 
@@ -18,11 +20,17 @@ use sqlparser::ast::{
 };
 
 use super::variables::parameter_of;
-use crate::{Function, Volatility, name_in_schema};
+use crate::{Function, Volatility, name_in_schema, unparenthesized};
+
+/// Says whether a call by this name, which is no built-in function's, is sure to be made before any row. It is told
+/// whether the call stands in a query's only condition.
+pub type IsMadeFirst<'a> = &'a dyn Fn(&ast::ObjectName, bool) -> bool;
 
 /// A query for each such part of `query`, with the same parameters.
-pub fn folded_parts(query: &ast::Query) -> Vec<ast::Query> {
-    let mut finder = Finder::default();
+pub fn folded_parts(query: &ast::Query, is_made_first: IsMadeFirst<'_>) -> Vec<ast::Query> {
+    let mut estimated = Estimated { operands: Vec::new(), is_made_first };
+    let _ = walk::visit(query, &mut estimated);
+    let mut finder = Finder { estimated: estimated.operands, ..Finder::default() };
     finder.visit_children(query, 0);
     // A query that is one such part has been computed whole.
     if finder.parts.is_empty() || super::sql_body::expression_of(query).is_some_and(is_constant) {
@@ -40,8 +48,54 @@ pub fn folded_parts(query: &ast::Query) -> Vec<ast::Query> {
 
 /// Whether PL/pgSQL's `exec_simple_check_plan` takes an expression's query, and so plans it without its variables' values.
 pub fn is_simple(query: &ast::Query) -> bool {
-    let is_subquery = |it: &Expr| matches!(it, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
     super::sql_body::expression_of(query).is_some_and(|expr| !has_any(expr, is_subquery))
+}
+
+/// Whether a node has a query of its own.
+pub fn is_subquery(expr: &Expr) -> bool {
+    matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
+        || matches!(expr, Expr::Function(ast::Function { args: FunctionArguments::Subquery(_), .. }))
+}
+
+/// Gathers the stable operands that a `WHERE` compares with something of a row.
+struct Estimated<'a> {
+    /// Their addresses in the tree.
+    operands: Vec<*const Expr>,
+    is_made_first: IsMadeFirst<'a>,
+}
+
+impl Estimated<'_> {
+    fn gather(&mut self, condition: &Expr, is_alone: bool) {
+        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+        let operands = match unparenthesized(condition) {
+            Expr::BinaryOp { left, op: And | Or, right } => {
+                return [left, right].into_iter().for_each(|it| self.gather(it, false));
+            }
+            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+            | Expr::AnyOp { left, right, .. } => [&**left, &**right],
+            _ => return,
+        };
+        let is_stable = |expr: &Expr| {
+            rests_on_no_row(expr, |name| match built_in_volatility(name) {
+                Some(volatility) => volatility != Volatility::Volatile,
+                None => (self.is_made_first)(name, is_alone),
+            })
+        };
+        let found = operands.into_iter().filter(|it| is_stable(it) && !is_constant(it));
+        let found = Vec::from_iter(found.map(std::ptr::from_ref));
+        self.operands.extend(found);
+    }
+}
+
+impl Visitor for Estimated<'_> {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        if let (Some(condition), [first, others @ ..]) = (&select.selection, &select.from[..]) {
+            self.gather(condition, others.is_empty() && first.joins.is_empty());
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 #[derive(Default)]
@@ -50,6 +104,7 @@ struct Finder {
     /// The constant conditions under which the planner drops the place that is being visited, as `x = ''` does in
     /// `x = '' OR id = x::int`.
     guards: Vec<Expr>,
+    estimated: Vec<*const Expr>,
 }
 
 impl Finder {
@@ -57,7 +112,9 @@ impl Finder {
         let outer_guards = self.guards.len();
         match expr {
             _ if parameter_of(expr).is_some() => {}
-            _ if is_constant(expr) => self.add(expr),
+            _ if self.estimated.contains(&std::ptr::from_ref(expr)) => self.add(expr),
+            _ if is_constant(expr) && has_any(expr, |it| parameter_of(it).is_some()) => self.add(expr),
+            _ if is_constant(expr) => {}
             Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.find_in_chain(expr, op),
             Expr::Case { operand, conditions, else_result, .. } => {
                 operand.iter().for_each(|operand| self.find(operand));
@@ -112,9 +169,6 @@ impl Finder {
     }
 
     fn add(&mut self, part: &Expr) {
-        if !has_any(part, |it| parameter_of(it).is_some()) {
-            return;
-        }
         let computed = Expr::IsNull(Expr::Nested(part.clone().into()).into());
         let or = |rest: Expr, guard: &Expr| Expr::BinaryOp {
             left: guard.clone().into(),
@@ -155,17 +209,28 @@ impl Visitor for Children<'_> {
 
 /// Whether it has no column, no subquery, and no call but of a built-in function that is immutable.
 fn is_constant(expr: &Expr) -> bool {
+    rests_on_no_row(expr, |name| built_in_volatility(name) == Some(Volatility::Immutable))
+}
+
+/// Whether it has no column, no subquery, and no call but those that `may_call` accepts.
+fn rests_on_no_row(expr: &Expr, may_call: impl Fn(&ast::ObjectName) -> bool) -> bool {
     !has_any(expr, |part| match part {
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) => parameter_of(part).is_none(),
-        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => true,
-        Expr::Function(call) => !name_in_schema(&call.name, PG_CATALOG).is_some_and(|name| {
-            matches!(&*name, "coalesce" | "nullif") || Function::volatility_of(&name) == Some(Volatility::Immutable)
-        }),
+        _ if is_subquery(part) => true,
+        Expr::Function(call) => !may_call(&call.name),
         _ => false,
     })
 }
 
-fn has_any(expr: &Expr, is_wanted: impl Fn(&Expr) -> bool) -> bool {
+fn built_in_volatility(name: &ast::ObjectName) -> Option<Volatility> {
+    match &*name_in_schema(name, PG_CATALOG)? {
+        "coalesce" | "nullif" => Some(Volatility::Immutable),
+        name => Function::volatility_of(name),
+    }
+}
+
+/// Whether `is_wanted` accepts any expression within a tree.
+pub fn has_any(tree: &impl walk::Tree, is_wanted: impl Fn(&Expr) -> bool) -> bool {
     let find = |part: &Expr| if is_wanted(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    walk::visit_expressions(expr, find).is_break()
+    walk::visit_expressions(tree, find).is_break()
 }

@@ -14,6 +14,7 @@ use freshet_value::typing::is_collatable;
 use parking_lot::RwLock;
 use sqlparser::ast;
 
+use super::certainty::{counts_of_rows, first_parts, is_passed_on, may_drop_part, may_read_view};
 use super::descriptor::{Descriptor, Member};
 use super::folding::{folded_parts, is_simple};
 use super::origin::Origin;
@@ -37,6 +38,8 @@ pub struct Fragment {
     is_first_row: bool,
     plans: RwLock<Vec<Arc<dyn BodyPlan>>>,
     folded_parts: OnceLock<Vec<Fragment>>,
+    counts_of_rows: OnceLock<Option<Vec<Fragment>>>,
+    with_second_row: OnceLock<Box<Fragment>>,
 }
 
 /// The first rows of a fragment.
@@ -56,6 +59,8 @@ impl Fragment {
             is_first_row: false,
             plans: RwLock::default(),
             folded_parts: OnceLock::new(),
+            counts_of_rows: OnceLock::new(),
+            with_second_row: OnceLock::new(),
         }
     }
 
@@ -86,11 +91,31 @@ impl Fragment {
         first.is_stopped.then_some(first)
     }
 
-    /// A fragment, with the same parameters, for each part that [the source computes while it plans](super::folding).
-    pub fn folded_parts(&self) -> &[Fragment] {
+    /// The same query, which stops after two rows if this one [stops](Fragment::stop_after) at all.
+    pub fn with_second_row(&self) -> &Fragment {
+        self.with_second_row.get_or_init(|| {
+            let mut query = self.query().clone();
+            query.limit_clause.take_if(|_| self.is_stopped);
+            let mut longer = self.part(query);
+            longer.stop_after(2);
+            Box::new(longer)
+        })
+    }
+
+    fn query(&self) -> &ast::Query {
         let ast::Statement::Query(query) = &self.statement else { unreachable!("a fragment is made of a query") };
-        let fragment = |part| Fragment::new(part, self.origin.clone());
-        self.folded_parts.get_or_init(|| folded_parts(query).into_iter().map(fragment).collect())
+        query
+    }
+
+    /// A fragment with the same parameters.
+    fn part(&self, query: ast::Query) -> Fragment {
+        Fragment::new(query, self.origin.clone())
+    }
+
+    /// A fragment for each part that [the source computes while it plans](super::folding).
+    fn folded_parts(&self) -> &[Fragment] {
+        let find = || folded_parts(self.query(), &|_, _| false).into_iter().map(|it| self.part(it)).collect();
+        self.folded_parts.get_or_init(find)
     }
 
     /// The type of the first column of a fragment that has no parameters. It is not run.
@@ -99,7 +124,77 @@ impl Fragment {
     }
 
     /// Gives at most `rows_max` rows, for parameters of these types and values.
+    ///
+    /// Beneath a handler it fails, in doubt, wherever the source might fail otherwise than it does.
     pub fn run(&self, types: &[Descriptor], values: &[Value], rows_max: usize, context: &Context) -> SqlResult<Rows> {
+        match self.rows(types, values, rows_max, context) {
+            outcome if !context.frame.guard.is_on() => outcome,
+            Ok(rows) => self.check_planning(types, values, context).map(|()| rows),
+            Err(error) if !error.is_the_sources() || self.fails_alike(&error, types, values, context)? => Err(error),
+            Err(error) => Err(error.in_doubt()),
+        }
+    }
+
+    /// Fails if the source may have had an error while it planned the query.
+    fn check_planning(&self, types: &[Descriptor], values: &[Value], context: &Context) -> SqlResult<()> {
+        for part in self.folded_parts() {
+            match part.rows(types, values, 1, context) {
+                Err(error) if error.is_the_sources() => return Err(error.in_doubt()),
+                // It is no expression by itself, as when a name in it is a column's.
+                Err(error) if ["0A", "42"].contains(&&error.state.code()[..2]) => {}
+                outcome => drop(outcome?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the source [is sure to come to](super::certainty) the operation that has failed with `error`.
+    fn fails_alike(
+        &self,
+        error: &SqlError,
+        types: &[Descriptor],
+        values: &[Value],
+        context: &Context,
+    ) -> SqlResult<bool> {
+        let (query, counts) = (self.query(), self.counts_of_rows());
+        let is_expression = counts.is_some_and(<[_]>::is_empty);
+        if !is_expression || error.state == SqlState::INSUFFICIENT_PRIVILEGE {
+            let context = &*self.context(types, context);
+            // The source has an error of binding too, but it checks grants only after it has planned.
+            if self.plan(types, context)?.columns(&self.statement, context).is_err_and(|it| it.state == error.state) {
+                let is_of_call = error.message.starts_with("permission denied for function");
+                return Ok(error.state != SqlState::INSUFFICIENT_PRIVILEGE || !may_drop_part(query, is_of_call));
+            }
+        }
+        // Deeper calls run nothing again, or one error would double the work at every level.
+        if is_expression || context.frame.depth > RETRY_DEPTH_MAX {
+            return Ok(is_expression);
+        }
+        let outcome_of = |part: &Fragment| match part.rows(types, values, 1, context) {
+            Err(other) if is_passed_on(&other, context) && other.state != SqlState::FEATURE_NOT_SUPPORTED => Err(other),
+            outcome => Ok(outcome.map(drop)),
+        };
+        if let Some(counts) = counts.filter(|_| !may_read_view(query, context))
+            && counts.iter().map(outcome_of).collect::<SqlResult<SqlResult<()>>>()?.is_ok()
+        {
+            return Ok(true);
+        }
+        for part in first_parts(query, self.origin.within().is_some(), context) {
+            if let Err(first) = outcome_of(&self.part(part))?
+                && first.is_the_sources()
+            {
+                return Ok(first.state == error.state);
+            }
+        }
+        Ok(false)
+    }
+
+    fn counts_of_rows(&self) -> Option<&[Fragment]> {
+        let find = || Some(counts_of_rows(self.query())?.into_iter().map(|it| self.part(it)).collect());
+        self.counts_of_rows.get_or_init(find).as_deref()
+    }
+
+    fn rows(&self, types: &[Descriptor], values: &[Value], rows_max: usize, context: &Context) -> SqlResult<Rows> {
         if context.session.user.is_logging_in {
             check_may_go_on(context)?;
         }
@@ -212,8 +307,7 @@ impl Fragment {
         if let Some(plan) = self.plans.read().iter().find(|plan| plan.is_current(types, context)) {
             return Ok(plan.clone());
         }
-        let ast::Statement::Query(query) = &self.statement else { unreachable!("a fragment is made of a query") };
-        let plan = context.runtime.planner.plan(query, expression_of(query), types, context)?;
+        let plan = context.runtime.planner.plan(self.query(), expression_of(self.query()), types, context)?;
         let mut plans = self.plans.write();
         plans.retain(|kept| kept.may_be_current());
         plans.truncate(PLANS_MAX - 1);

@@ -15,12 +15,14 @@
 
 mod assignment;
 mod call;
+mod certainty;
 mod definitions;
 mod domains;
 mod entering;
 mod folding;
 mod fragment;
 mod immutable;
+mod object_names;
 mod output;
 mod plpgsql;
 mod program;

@@ -17,7 +17,7 @@ use freshet_sql::syntax::{self, Command, Wording};
 use freshet_sql::system::TypeLookup;
 use freshet_types::database::Isolation;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::format::oid::{name_type, system_type};
+use freshet_value::format::oid::parameter_type;
 use freshet_value::format::type_oid;
 use freshet_value::known::built_in;
 use freshet_value::known::position::PG_LSN;
@@ -484,11 +484,9 @@ impl Session<'_> {
 
 /// `None` leaves the type to be inferred.
 fn declared_type(oid: u32) -> SqlResult<Option<Type>> {
-    const NAME: u32 = 19;
     const UNKNOWN: u32 = 705;
     // A client may send back the type that it has been told of.
-    let opaque = if oid == NAME { Some(name_type()) } else { (oid == PG_LSN).then(|| built_in(oid)) };
-    match opaque.or_else(|| system_type(oid)) {
+    match (oid == PG_LSN).then(|| built_in(oid)).or_else(|| parameter_type(oid)) {
         None if oid != 0 && oid != UNKNOWN => {
             Err(SqlError::unsupported(format_args!("a parameter of the type with OID {oid}")))
         }

@@ -177,6 +177,9 @@ impl BodyPlan for NestedPlan {
                 context.frame.spend(1).and_then(|()| Ok(Some(vec![vec![expr.value(&scope)?]])))
             }
             (Way::Short(plan), Some(calls)) => {
+                if self.reads.iter().any(|read| read.table().is_some()) {
+                    calls.mirror_reads.note_rows();
+                }
                 context.frame.spend(QUERY_STEPS).and_then(|()| plan.run(&calls.view, scope).map(Some))
             }
             _ => Ok(None),

@@ -10,6 +10,8 @@ use super::{invalid_text, type_of_oid};
 pub const OID: Type = Type::Oid(OidKind::Plain);
 pub const INT2VECTOR: u32 = 22;
 pub const OIDVECTOR: u32 = 30;
+/// `pg_node_tree`, `aclitem` and its arrays. They are held as text, and nothing here can tell whether a text is one.
+pub const UNCHECKED_TEXTS: [u32; 3] = [194, 1033, 1034];
 
 pub fn kind_name(kind: OidKind) -> &'static str {
     OID_KINDS.iter().find(|it| it.0 == kind).expect("every kind is listed").1
@@ -29,7 +31,7 @@ pub fn named_kind(ty: Type) -> Option<OidKind> {
     }
 }
 
-/// The type that we give a column of a system table, or a parameter, that has this one in PostgreSQL. A `name`, a
+/// The type that we give a column of a system table that has this one in PostgreSQL. A `name`, a
 /// `"char"`, an `aclitem` and a `pg_node_tree` are text, and an `xid` is an oid.
 pub fn system_type(oid: u32) -> Option<Type> {
     let of_kind = OID_KINDS.iter().find(|it| it.2 == oid || it.3 == oid);
@@ -43,6 +45,16 @@ pub fn system_type(oid: u32) -> Option<Type> {
         (OIDVECTOR, _) => opaque(oid, "oidvector"),
         _ => return type_of_oid(oid),
     })
+}
+
+/// The type of a statement's parameter that is declared with this oid. `None` if it would be plain text here, and so
+/// would take values that its own type cuts or rejects.
+pub fn parameter_type(oid: u32) -> Option<Type> {
+    match oid {
+        19 => Some(name_type()),
+        18 | 1002 | 1003 => None,
+        _ => system_type(oid).filter(|_| !UNCHECKED_TEXTS.contains(&oid)),
+    }
 }
 
 /// The type of a parameter that stands beside a `name`.
@@ -71,6 +83,10 @@ pub fn from_integer(value: i64) -> Option<Value> {
 }
 
 pub(super) fn parse(text: &str, ty: Type) -> SqlResult<Value> {
+    // From PostgreSQL 16, that begins a number in octal or in hexadecimal.
+    if matches!(text.trim_ascii().trim_start_matches(['+', '-']).as_bytes(), [b'0', _, ..]) {
+        return Err(SqlError::unsupported("an oid that begins with a zero"));
+    }
     text.trim_ascii().parse().ok().and_then(from_integer).ok_or_else(|| match named_kind(ty) {
         Some(kind) => needs_names(kind),
         None => invalid_text(text, ty),

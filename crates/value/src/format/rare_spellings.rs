@@ -33,6 +33,8 @@ pub(super) fn may_be_valid(text: &str, ty: Type, error: &SqlError) -> bool {
         Type::Json | Type::Jsonb => text.contains("\\ud") || text.matches(['[', '{']).count() > JSON_DEPTH_MAX,
         // An element's error has been judged by itself. Older versions take ragged braces.
         Type::Array(_) => text.matches('{').count() > 1 || text.contains('='),
+        // Its reader marks the errors that are certain.
+        Type::Opaque(_) => !error.is_the_sources(),
         _ => true,
     }
 }

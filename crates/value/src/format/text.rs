@@ -18,13 +18,17 @@ pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
         Err(error) => bytes[error.valid_up_to()],
     };
     let message = format!("invalid byte sequence for encoding \"UTF8\": 0x{bad:02x}");
-    Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+    Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message).certain())
 }
 
-/// Reads a value as a client writes it. The error is in doubt if PostgreSQL may read the text.
+/// Reads a value as a client writes it. The error is certain, unless PostgreSQL may read the text.
 pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
-    parse_known_form(text, ty, locale)
-        .map_err(|error| if super::rare_spellings::may_be_valid(text, ty, &error) { error.in_doubt() } else { error })
+    parse_known_form(text, ty, locale).map_err(|error| match () {
+        () if super::rare_spellings::may_be_valid(text, ty, &error) => error.in_doubt(),
+        // Any other is a refusal, or a limit of our own.
+        () if error.state.code().starts_with("22") => error.certain(),
+        () => error,
+    })
 }
 
 fn parse_known_form(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {

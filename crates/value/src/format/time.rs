@@ -55,6 +55,7 @@ enum Zone {
 enum Flaw {
     Syntax,
     Range,
+    Offset,
     Zone(SqlError),
 }
 
@@ -73,6 +74,10 @@ impl Moment {
                     SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message)
                         .with_hint("Write it in ISO 8601, as in 2027-01-31 23:59:00+01.")
                 }
+                Flaw::Offset => SqlError::new(
+                    SqlState::INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+                    format!("time zone displacement out of range: \"{text}\""),
+                ),
                 Flaw::Range => {
                     let message = format!("date/time field value out of range: \"{text}\"");
                     SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message)
@@ -172,7 +177,7 @@ impl<'a> Scanner<'a> {
             [hours @ ..=15, minutes @ ..=59, seconds @ ..=59] => {
                 Ok(Some(Zone::Offset(sign * ((hours * 60 + minutes) * 60 + seconds))))
             }
-            _ => Err(Flaw::Range),
+            _ => Err(Flaw::Offset),
         }
     }
 

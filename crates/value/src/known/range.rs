@@ -83,7 +83,7 @@ impl PartialEq for Cut {
 impl Eq for Cut {}
 
 fn data_error(message: &str) -> SqlError {
-    SqlError::new(SqlState::DATA_EXCEPTION, message)
+    SqlError::new(SqlState::DATA_EXCEPTION, message).certain()
 }
 
 impl Range {

@@ -47,7 +47,7 @@ impl Revoked {
             lost_overloads.insert(&lost.types);
             if lost_overloads.len() == usize::from(overloads) {
                 let message = format!("permission denied for function {name}");
-                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).certain());
             }
             if !has_fixed_arity || may_take(lost.types.len()) {
                 outcome = Err(refusal(lost));

@@ -54,7 +54,8 @@ pub fn root_at(number: Field<'_>, scale: i64) -> SqlResult<Value> {
         return Err(SqlError::new(
             SqlState::INVALID_ARGUMENT_FOR_POWER,
             "cannot take square root of a negative number",
-        ));
+        )
+        .certain());
     }
     if let Field::Numeric(special) = number
         && !special.is_finite()
@@ -111,7 +112,9 @@ fn weight_of_ln(number: &Big) -> i64 {
 
 fn positive(number: Field<'_>) -> SqlResult<Big> {
     if signum(number) <= 0 {
-        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_LOG, "only a positive number has a logarithm"));
+        return Err(
+            SqlError::new(SqlState::INVALID_ARGUMENT_FOR_LOG, "only a positive number has a logarithm").certain()
+        );
     }
     finite(number)
 }
@@ -141,7 +144,7 @@ pub fn power(base: Field<'_>, exponent: Field<'_>, major_version: u32) -> SqlRes
     let (b, e) = (finite(base)?, finite(exponent)?);
     let whole = Some(at_scale(&e, 0)).filter(|whole| whole * power_of_ten(e.scale) == e.digits);
     if signum(base) == 0 && signum(exponent) < 0 || signum(base) < 0 && whole.is_none() {
-        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_POWER, "this power is not a real number"));
+        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_POWER, "this power is not a real number").certain());
     }
     let weight = if signum(base) == 0 { 0.0 } else { rough(&e) * rough_log(&b) };
     if weight.abs() > DIGITS_MAX as f64 || rough(&e).abs() > 1e9 {

@@ -136,7 +136,14 @@ fn oid_or_null(a: Arguments<'_>) -> SqlResult<Value> {
 /// The oid of the object that `name` means, as a cast to `regclass` or its kin finds it.
 pub(super) fn existing_oid(name: &str, kind: OidKind, context: &Context) -> SqlResult<i64> {
     check_schema_in(name, context)?;
-    oid_of(name, kind, context)?.ok_or_else(|| undefined(name, kind))
+    if let Some(oid) = oid_of(name, kind, context)? {
+        return Ok(oid);
+    }
+    let schema = parse_name_in(name, context).ok().and_then(|it| it.schema);
+    match schema.filter(|_| kind == OidKind::Class && is_plain_name(name)) {
+        Some(schema) if schema_oid(&schema, context)?.is_some() => Err(undefined(name, kind).certain()),
+        _ => Err(undefined(name, kind)),
+    }
 }
 
 /// Fails unless the role may use the schema of a name, which a signature or the brackets of an array may follow.
@@ -196,18 +203,32 @@ fn printed_as(name: &str, kind: OidKind, context: &Context) -> SqlResult<Option<
     Ok(entries.iter().find(|(_, printed)| printed.as_deref() == Some(name)).map(|(oid, _)| oid.clone()))
 }
 
+/// Any number of `[]` means one array.
 fn type_named(name: &str, context: &Context) -> SqlResult<Option<String>> {
-    if let Some(element) = name.strip_suffix("[]") {
-        let element = type_named(element, context)?.unwrap_or_default();
-        return look_up(Index::of("pg_type", &["oid"], "typarray"), &element, context);
+    let element = name.trim_end_matches("[]");
+    let Some(oid) = bare_type_named(element, context)? else { return Ok(None) };
+    if element.len() == name.len() {
+        return Ok(Some(oid));
     }
+    Ok(look_up(Index::of("pg_type", &["oid"], "typarray"), &oid, context)?.filter(|array| array != "0"))
+}
+
+fn bare_type_named(name: &str, context: &Context) -> SqlResult<Option<String>> {
     if let Some(ty) = freshet_syntax::parse_type(name).and_then(|data_type| type_of(&data_type).ok()) {
         return Ok(Some(type_oid(ty).to_string()));
     }
     match printed_as(name, OidKind::Type, context)? {
+        // It may be a spelling that we lack, such as `bit(3)` or `mood ARRAY`.
+        None if !is_plain_name(name) => Err(SqlError::unsupported("this spelling of a regtype")),
         None => Ok(TYPES.find(&parse_name(name)?, context)?.map(|(_, oid)| oid)),
         found => Ok(found),
     }
+}
+
+/// Whether it has nothing but identifiers and dots.
+fn is_plain_name(name: &str) -> bool {
+    let mut unquoted = name.trim().split('"').step_by(2);
+    unquoted.all(|part| part.chars().all(|it| it.is_alphanumeric() || "_$.".contains(it)))
 }
 
 fn undefined(name: &str, kind: OidKind) -> SqlError {
@@ -217,7 +238,9 @@ fn undefined(name: &str, kind: OidKind) -> SqlError {
         OidKind::Proc => (SqlState::UNDEFINED_FUNCTION, "function"),
         _ => (SqlState::UNDEFINED_OBJECT, kind_name(kind).trim_start_matches("reg")),
     };
-    SqlError::new(state, format!("{what} \"{}\" does not exist", name.replace('"', "")))
+    let error = SqlError::new(state, format!("{what} \"{}\" does not exist", name.replace('"', "")));
+    // The source has another code if it is the schema that is missing.
+    if is_plain_name(name) && !name.contains('.') { error.certain() } else { error }
 }
 
 fn is_visible(a: Arguments<'_>, objects: Objects) -> SqlResult<Value> {

@@ -139,6 +139,15 @@ impl<'a> Question<'a> {
             .transpose()
     }
 
+    /// [`Question::grants`], for an answer that rests on those in this system table.
+    fn grants_in(&self, table: &str, are_marked: bool) -> SqlResult<Option<(RoleId, &Roles, Arc<Grants>)>> {
+        let grants = self.grants()?;
+        if grants.is_some() {
+            self.catalog()?.note_grants(table, are_marked, self.a.context);
+        }
+        Ok(grants)
+    }
+
     /// The catalog that has the grants in force. A superuser needs none, so a dump waits for no later one.
     fn catalog(&self) -> SqlResult<&'a Catalog> {
         let (context, catalog) = (self.a.context, self.a.context.catalog()?);
@@ -216,15 +225,19 @@ fn on_relation(q: &Question<'_>, wanted: Privileges, counts: impl Fn(i16) -> boo
     let (context, oid) = (q.a.context, q.oid()?);
     let Some(name) = RELATIONS.name(&oid.to_string(), context)? else { return Ok(None) };
     let may_guard_rows = q.role.is_some() && (context.frame.depth > 0 || context.catalog()?.reads_tables());
+    let is_view = context.locale.overrides.view_digests(&name.schema, &name.table).next().is_some();
+    let is_replicated = || SqlResult::Ok(is_view || context.catalog()?.view().table(&name.spelled())?.is_some());
     if q.is_own && !may_guard_rows && !is_reserved(&name.schema) {
-        let is_view = context.locale.overrides.view_digests(&name.schema, &name.table).next().is_some();
-        let is_here =
-            is_view || context.catalog()?.view().table(&name.spelled())?.is_some() || is_sequence(oid, context)?;
+        let is_here = is_replicated()? || is_sequence(oid, context)?;
         if !(is_here && context.session.user.may_read(&name)) {
             return Ok(Some(false));
         }
     }
-    let Some((role, roles, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
+    let are_marked = wanted == Privileges::of_letters("r") && is_replicated()?;
+    q.grants_in("pg_attribute", are_marked)?;
+    let Some((role, roles, grants)) = &q.grants_in("pg_class", are_marked)? else {
+        return Ok(Some(q.by_access(wanted)));
+    };
     let is_gone = grants.on_relation(roles, *role, oid).is_none();
     let oid = if is_gone { present_oid(q, &name)?.unwrap_or(oid) } else { oid };
     let on_a_column = || grants.columns_with(roles, *role, oid, wanted).into_iter().any(&counts);
@@ -258,7 +271,7 @@ fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
     if !is_sequence(oid, context)? {
         return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a sequence", name.table)));
     }
-    Ok(match &q.grants()? {
+    Ok(match &q.grants_in("pg_class", false)? {
         Some((role, roles, grants)) => grants.on_relation(roles, *role, oid).map(|it| it.has_any(wanted)),
         // Were this false for one who reads everything, `pg_sequences` would show NULL for a value, and not refuse.
         None => Some(context.session.user.tables.is_none()),
@@ -267,7 +280,8 @@ fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
 
 fn on_schema(q: Question<'_>) -> SqlResult<Option<bool>> {
     let wanted = q.wanted("UC")?;
-    let Some((role, roles, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
+    let in_force = q.grants_in("pg_namespace", wanted == Privileges::of_letters("U"))?;
+    let Some((role, roles, grants)) = &in_force else { return Ok(Some(q.by_access(wanted))) };
     let privileges = match q.name() {
         Some(name) => Some(grants.on_schema(roles, *role, name).ok_or_else(|| undefined("schema", name))?),
         None => schema_name(&q.oid()?.to_string(), q.a.context)?.and_then(|name| grants.on_schema(roles, *role, &name)),

@@ -66,8 +66,11 @@ pub fn read(a: Arguments<'_>) -> SqlResult<Value> {
         };
         rest = &rest[taken.ok_or_else(misfit)?..];
     }
-    let message = || format!("date/time field value out of range: \"{source:.80}\"");
-    let local = fields.local().ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message()))?;
+    let local = fields.local().ok_or_else(|| {
+        let message = format!("date/time field value out of range: \"{source:.80}\"");
+        let error = SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message);
+        if rest.is_empty() && fields.is_plain() { error.certain() } else { error.in_doubt() }
+    })?;
     match (a.returns, fields.zone_hours) {
         _ if !rest.is_empty() && (a.returns != Type::Date || !rest.starts_with([' ', 'T'])) => Err(misfit()),
         (_, Some(16..)) => Err(misfit()),
@@ -139,6 +142,14 @@ impl Fields {
             _ => return None,
         };
         Some(found.filter(|(value, _)| field.replace(*value).is_none()).map(|(_, length)| length))
+    }
+
+    /// Whether they are a year, a month and a day, and perhaps a time of 24 hours, which PostgreSQL holds to our ranges.
+    /// It takes a zero for a field that is missing, and has rules of its own for the other kinds.
+    fn is_plain(&self) -> bool {
+        [self.year, self.month, self.day].iter().all(|&field| field > Some(0))
+            && self.day_of_year.or(self.iso_year).or(self.iso_week).or(self.iso_day).is_none()
+            && !self.has_twelve_hours
     }
 
     /// With no year, it is 1 BC.

@@ -8,6 +8,7 @@ use freshet_value::cast::{Coercion, output};
 use freshet_value::composite::{field_texts, field_value, fields_of};
 use freshet_value::error::check_length;
 use freshet_value::format::catalog_name;
+use freshet_value::format::oid::vector_element;
 use freshet_value::jsonb::{Jsonb, quoted};
 use freshet_value::known::Known;
 use freshet_value::known::hstore::Hstore;
@@ -93,6 +94,11 @@ fn opaque_as_json(text: &str, ty: Type, locale: &Locale) -> SqlResult<String> {
         return json_of_fields(fields.iter().zip(&values).map(|((name, ty), value)| (&**name, *ty, value)), locale);
     }
     match Known::of(ty).filter(|_| !catalog_name(ty).starts_with('_')).ok_or_else(|| opaque(ty))? {
+        // To `json_categorize_type` the two vectors are arrays.
+        _ if let Some(element) = vector_element(ty) => {
+            let items = text.split_whitespace().map(|it| json_of(&field_value(Some(it), element)?, element, locale));
+            Ok(format!("[{}]", items.collect::<SqlResult<Vec<_>>>()?.join(",")))
+        }
         Known::Hstore => Ok(Hstore::parse(text)?.to_json().to_text()),
         _ => locale
             .overrides
@@ -127,9 +133,11 @@ fn members(a: Arguments<'_>, colon: &str, comma: &str) -> SqlResult<String> {
     let member = |index: usize| match a.types[index] {
         _ if index + 1 == a.values.len() => invalid("argument list must have even number of elements"),
         _ if a.values[index].is_null() => invalid("a key must not be null"),
-        Json | JSONB | Type::Array(_) => invalid("key value must be scalar, not array, composite, or json"),
-        _ => {
+        ty => {
             let key = argument(a, index)?;
+            if matches!(ty, Json | JSONB) || key.starts_with(['[', '{']) {
+                return invalid("key value must be scalar, not array, composite, or json");
+            }
             Ok(format!("{}{colon}{}", if key.starts_with('"') { key } else { quoted(&key) }, argument(a, index + 1)?))
         }
     };

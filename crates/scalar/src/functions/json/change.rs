@@ -66,7 +66,7 @@ fn without(a: Arguments<'_>, names: &[Option<&str>]) -> SqlResult<Value> {
     match &mut document {
         Jsonb::Object(members) => members.retain(|(key, _)| !names.contains(&Some(key))),
         Jsonb::Array(items) => items.retain(|item| !matches!(item, Jsonb::String(it) if names.contains(&Some(it)))),
-        _ => return Err(invalid("cannot delete from scalar")),
+        _ => return Err(invalid("cannot delete from scalar").certain()),
     }
     a.jsonb_value(document)
 }
@@ -76,14 +76,15 @@ fn edited(a: Arguments<'_>, change: Edit) -> SqlResult<Value> {
         mut document @ (Jsonb::Object(_) | Jsonb::Array(_)) => {
             edit(&mut document, &a.texts(1)?, change).and_then(|()| a.jsonb_value(document))
         }
-        _ => Err(invalid("a scalar has no paths")),
+        _ => Err(invalid("a scalar has no paths").certain()),
     }
 }
 
 /// A path that leads nowhere changes nothing.
 fn edit(document: &mut Jsonb, path: &[Option<&str>], change: Edit) -> SqlResult<()> {
     let Some((step, rest)) = path.split_first() else { return Ok(()) };
-    let step = step.ok_or_else(|| SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "a path element is null"))?;
+    let step =
+        step.ok_or_else(|| SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "a path element is null").certain())?;
     match document {
         Jsonb::Object(members) => match (members.iter().position(|(key, _)| key == step), rest, change) {
             (Some(index), [_, ..], change) => edit(&mut members[index].1, rest, change)?,

@@ -83,7 +83,7 @@ fn expect<'a>(document: &'a str, wanted: &str) -> SqlResult<&'a str> {
     let message = || format!("expected a JSON {wanted}, and found a JSON {}", kind(document));
     Some(document)
         .filter(|it| kind(it) == wanted)
-        .ok_or_else(|| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message()))
+        .ok_or_else(|| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message()).certain())
 }
 
 fn items(a: Arguments<'_>) -> SqlResult<Vec<&str>> {
@@ -203,6 +203,7 @@ fn scalar(a: Arguments<'_>) -> SqlResult<Value> {
         _ => {
             let message = format!("cannot cast jsonb {} to this type", kind(a.text(0)?));
             Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                .certain()
                 .with_hint("Take it as text with ->>, and cast that."))
         }
     }

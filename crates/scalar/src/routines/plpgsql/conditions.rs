@@ -3,6 +3,8 @@
 use freshet_context::Context;
 use freshet_types::{ErrorCause, SqlError, SqlResult, SqlState};
 
+use crate::routines::certainty::is_passed_on;
+
 /// The conditions that a function which only reads is likely to meet or to raise, each behind its code.
 const NAMES: &str = "02000 no_data 0A000 feature_not_supported 20000 case_not_found 21000 cardinality_violation \
     22000 data_exception 22001 string_data_right_truncation 22003 numeric_value_out_of_range 22004 null_value_not_allowed \
@@ -20,9 +22,6 @@ const NAMES: &str = "02000 no_data 0A000 feature_not_supported 20000 case_not_fo
     42P06 duplicate_schema 42P07 duplicate_table 54000 program_limit_exceeded 55000 object_not_in_prerequisite_state \
     55P03 lock_not_available 57014 query_canceled P0000 plpgsql_error P0001 raise_exception P0002 no_data_found \
     P0003 too_many_rows P0004 assert_failure XX000 internal_error";
-
-/// The classes of errors that a replica may give where the source would give none.
-const OUR_OWN: [&str; 10] = ["0A", "25", "40", "42", "53", "54", "55", "57", "58", "XX"];
 
 /// The beginnings of the messages that are known to be PostgreSQL's, word for word.
 const SAME_WORDS: [&str; 16] = [
@@ -58,9 +57,8 @@ pub fn named(name: &str) -> SqlResult<SqlState> {
 }
 
 /// What becomes of an error that has a handler but may not be caught. It must not pass for the source's own.
-pub fn uncaught(error: SqlError) -> SqlError {
-    let is_doubtful_denial = error.state == SqlState::INSUFFICIENT_PRIVILEGE && error.cause == ErrorCause::InDoubt;
-    if OUR_OWN.iter().any(|class| error.state.code().starts_with(class)) && !is_doubtful_denial {
+pub fn uncaught(error: SqlError, context: &Context) -> SqlError {
+    if is_passed_on(&error, context) {
         return error;
     }
     let refusal = SqlError::unsupported("catching an error that the source might not have had")
@@ -73,19 +71,8 @@ pub fn uncaught(error: SqlError) -> SqlError {
 
 /// Whether the source would have had this error too. To catch any other would give another answer than the source's.
 pub fn may_be_caught(error: &SqlError, context: &Context) -> bool {
-    match error.state {
-        _ if error.cause != ErrorCause::Unmarked => error.cause == ErrorCause::Raised,
-        SqlState::INSUFFICIENT_PRIVILEGE => {
-            context.session.user.tables.is_none() && context.session.user.role.is_some()
-        }
-        // A login trigger runs as on a standby, and any other function as on the source.
-        SqlState::READ_ONLY_SQL_TRANSACTION => context.session.user.is_logging_in,
-        // A setting of the application's own that has not been given a value.
-        SqlState::UNDEFINED_OBJECT => {
-            error.message.starts_with("unrecognized configuration") && error.message.contains('.')
-        }
-        state => !OUR_OWN.contains(&&state.code()[..2]),
-    }
+    // A login trigger runs as on a standby, and any other function as on the source.
+    error.is_the_sources() || error.state == SqlState::READ_ONLY_SQL_TRANSACTION && context.session.user.is_logging_in
 }
 
 /// Whether a handler for `condition` takes an error with this code. A code that ends in `000` stands for its class.
@@ -94,4 +81,10 @@ pub fn matches(condition: Option<SqlState>, state: SqlState) -> bool {
         None => state != SqlState::ASSERT_FAILURE && state != SqlState::QUERY_CANCELED,
         Some(wanted) => state.code().starts_with(wanted.code().strip_suffix("000").unwrap_or(wanted.code())),
     }
+}
+
+/// Whether `plpgsql.extra_errors` makes an error of the check with this name.
+pub fn is_extra_error(check: &str, context: &Context) -> bool {
+    let mut listed = context.setting("plpgsql.extra_errors").into_iter().flat_map(|list| list.split(','));
+    listed.any(|it| [check, "all"].iter().any(|name| it.trim().trim_matches('"').eq_ignore_ascii_case(name)))
 }

@@ -10,6 +10,7 @@ use freshet_value::array::{Array, Dimension, check_elements};
 use freshet_value::composite::{compose, field_texts, field_value, fields_of};
 use freshet_value::typing::element_type;
 
+use super::conditions::is_extra_error;
 use super::tree::Place;
 use crate::json_of_fields;
 use crate::routines::assignment::assign;
@@ -184,7 +185,7 @@ impl<'a> Variables<'a> {
         if target.not_null && field.is_none() && datum.is_null() {
             let message =
                 format!("null value cannot be assigned to variable \"{}\" declared NOT NULL", self.names[*variable]);
-            return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
+            return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message).certain());
         }
         self.all[*variable].datum = match (&target.datum, field) {
             (Datum::Scalar(of, _), None) => Datum::Scalar(of.clone(), self.converted(datum, of)?),
@@ -233,6 +234,7 @@ impl<'a> Variables<'a> {
         {
             return self.assign(only, row);
         }
+        self.check_width(&row, targets.len())?;
         let fields = row.into_padded_fields();
         targets.iter().zip(fields).try_for_each(|(target, (ty, value))| self.assign(target, Datum::Scalar(ty, value)))
     }
@@ -266,7 +268,17 @@ impl<'a> Variables<'a> {
     /// The fields of `row` as those of `columns`, unless it is NULL as a whole. Missing fields are NULL.
     fn as_fields(&self, row: Datum, columns: &[Member]) -> SqlResult<Option<Vec<Value>>> {
         let field = |((from, value), to): (_, &Member)| assign(value, &from, &to.of, self.domains, self.context);
+        self.check_width(&row, columns.len())?;
         (!row.is_null()).then(|| row.into_padded_fields().zip(columns).map(field).collect()).transpose()
+    }
+
+    /// Refuses a row with another number of fields than it has targets, if the source may fail for that.
+    fn check_width(&self, row: &Datum, targets: usize) -> SqlResult<()> {
+        let differs = matches!(row, Datum::Row { columns, values: Some(_), .. } if columns.len() != targets);
+        if differs && is_extra_error("strict_multi_assignment", self.context) {
+            return Err(SqlError::unsupported("a row of another width than its target, under plpgsql.extra_errors,"));
+        }
+        Ok(())
     }
 
     fn account(&mut self, bytes_before: usize, bytes_after: usize) -> SqlResult<()> {

@@ -9,7 +9,7 @@ use freshet_syntax::lexemes;
 use freshet_types::mirror::Mirror;
 use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::with_modifier;
-use freshet_value::typing::element_type;
+use freshet_value::typing::{element_type, is_string};
 
 use super::data::Datum;
 use super::tree::{NamedRelation, Query};
@@ -17,7 +17,12 @@ use crate::LIMITED_DOMAINS;
 use crate::routines::descriptor::{Descriptor, Member};
 
 /// A NULL of the type that has the name of `relation`. `null` is a query for one.
-pub fn null_of_type(relation: &NamedRelation, null: &Query, context: &Context) -> SqlResult<Datum> {
+pub fn null_of_type(
+    relation: &NamedRelation,
+    null: &Query,
+    has_collated_input: bool,
+    context: &Context,
+) -> SqlResult<Datum> {
     let name = in_its_schema(usable_name(relation, context)?, context)?;
     let ty = match null.fragment.as_ref().map_err(Clone::clone).and_then(|it| it.first_type(context)) {
         // A cast to one of these gives its base type, which has none of its limits.
@@ -40,11 +45,18 @@ pub fn null_of_type(relation: &NamedRelation, null: &Query, context: &Context) -
     if (is_time || element.is_some()) && relation.text.contains('(') {
         return Err(SqlError::unsupported(format_args!("a variable of type {}", relation.text)));
     }
-    of.facts.limit = match relation.path.last().filter(|_| element.unwrap_or(ty) == Type::Text).map(String::as_str) {
-        Some("name" | "sql_identifier") => Limit::Name,
-        Some("char") => Limit::Char,
-        _ => Limit::None,
+    let (limit, declared) = match relation.path.last().filter(|_| is_string(element.unwrap_or(ty))).map(String::as_str)
+    {
+        Some("name" | "sql_identifier") => (Limit::Name, Declared::Name),
+        Some("char") if element.unwrap_or(ty) == Type::Text => (Limit::Char, Declared::Char),
+        // They are held as text, and nothing here can tell whether a text is one.
+        Some("aclitem" | "pg_node_tree") => return Err(refusal(relation)),
+        _ => (Limit::None, Declared::Base),
     };
+    // As in `plpgsql_build_datatype`, the collation of the call's arguments takes the place of a type's own.
+    let is_named = limit == Limit::Name || relation.path.last().is_some_and(|it| it == "character_data");
+    of.facts.collation = (limit == Limit::Char || is_named && !has_collated_input).then(|| "C".into());
+    (of.facts.limit, of.facts.declared) = (limit, if element.is_some() { Declared::Base } else { declared });
     Datum::of(of, Value::Null)
 }
 
@@ -154,6 +166,13 @@ fn columns_of(
         |error: SqlError| if error.state == SqlState::INSUFFICIENT_PRIVILEGE { refusal() } else { error };
     let no_rows = relation.no_rows.fragment.as_ref().map_err(Clone::clone)?;
     let mut columns = no_rows.run(&[], &[], usize::MAX, context).map_err(without_denial)?.columns.to_vec();
+    for of in columns.iter_mut().map(|column| &mut column.of) {
+        match of.facts.declared {
+            Declared::Name => of.facts.limit = Limit::Name,
+            Declared::Char => of.facts.limit = Limit::Char,
+            _ => {}
+        }
+    }
     // The query passes over a type that is no relation's, and so may have found another than the name means.
     if let Found::View(_, query) = reference.find(context, view)?.ok_or_else(refusal)?.found
         && let Some(oid) = query.source_oid

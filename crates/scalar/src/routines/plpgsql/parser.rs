@@ -1,5 +1,7 @@
 //! From the text of a body to its [tree](super::tree). The source has checked the syntax already.
 
+use std::slice::from_ref;
+
 use freshet_syntax::as_source_reads;
 use freshet_syntax::quote::quote_text;
 use freshet_types::routine::Routine;
@@ -56,6 +58,10 @@ pub fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Function>
     let mut parser = Parser { tokens, scopes, depth: 0 };
     let body = parser.label().and_then(|label| parser.block(label))?;
     Ok(Function { body, names: parser.scopes.names })
+}
+
+fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 impl Parser<'_> {
@@ -155,8 +161,8 @@ impl Parser<'_> {
             }
             column = path.pop();
         }
-        let quoted = Vec::from_iter(path.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\"")))).join(".");
-        let no_rows = Box::new(self.scopes.query(&format!("SELECT * FROM {quoted} LIMIT 0")));
+        let name = Vec::from_iter(path.iter().map(|it| quoted(it))).join(".");
+        let no_rows = Box::new(self.scopes.query(&format!("SELECT * FROM {name} LIMIT 0")));
         let relation = NamedRelation { text: text.trim().to_owned(), path, no_rows };
         Ok(match is_column || self.tokens.take("% rowtype") {
             true => DeclaredType::OfRelation { relation, column },
@@ -201,7 +207,7 @@ impl Parser<'_> {
             "return" if self.tokens.take("query") => Statement::ReturnQuery(self.source(&[])?),
             "return" => {
                 let statement = if self.tokens.take("next") { Statement::ReturnNext } else { Statement::Return };
-                statement((!self.tokens.is_at(&[";"])).then(|| self.expression(&[])))
+                statement((!self.tokens.is_at(&[";"])).then(|| self.returned()))
             }
             "raise" if self.tokens.is_at(&[";"]) => Statement::RaiseAgain,
             "raise" => Statement::Raise(self.raise()?),
@@ -230,6 +236,21 @@ impl Parser<'_> {
                 self.sql(first)?
             }
         })
+    }
+
+    /// What follows `RETURN` or `RETURN NEXT`. As in `make_return_stmt`, a lone word that names a variable means that,
+    /// even if it is a keyword of SQL such as `current_user`.
+    fn returned(&mut self) -> Query {
+        let mut ahead = self.tokens;
+        match ahead.name() {
+            Ok(name)
+                if ahead.is_at(&[";"]) && !name.starts_with('$') && self.scopes.find(from_ref(&name)).is_some() =>
+            {
+                self.tokens = ahead;
+                self.scopes.expression(&quoted(&name))
+            }
+            _ => self.expression(&[]),
+        }
     }
 
     fn assignment(&mut self) -> Option<Statement> {

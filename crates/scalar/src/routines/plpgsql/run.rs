@@ -9,12 +9,12 @@ use freshet_syntax::error::syntax_error;
 use freshet_syntax::setting::switch;
 use freshet_syntax::{self as syntax, as_source_reads};
 use freshet_types::routine::Routine;
-use freshet_types::{Declared, ErrorCause, ErrorObjects, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, ErrorCause, ErrorObjects, Limit, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::array::Array;
 use freshet_value::cast::output;
 use freshet_value::format::type_oid;
 use freshet_value::locale::Derivation;
-use freshet_value::typing::element_type;
+use freshet_value::typing::{element_type, is_collatable};
 
 use super::conditions;
 use super::data::{Datum, Variables, as_row};
@@ -25,6 +25,7 @@ use super::tree::{
 };
 use crate::routines::descriptor::Descriptor;
 use crate::routines::fragment::{Fragment, RETRY_DEPTH_MAX, Rows, charge};
+use crate::routines::object_names::as_names;
 use crate::routines::origin::Origin;
 use crate::routines::output::Output;
 use crate::routines::polling::cannot_wait;
@@ -46,7 +47,8 @@ enum Flow<'a> {
         is_exit: bool,
         label: Option<&'a str>,
     },
-    Return,
+    /// With its value, if it names one.
+    Return(Option<Datum>),
 }
 
 struct Call<'a, 'o> {
@@ -55,7 +57,9 @@ struct Call<'a, 'o> {
     variables: Variables<'a>,
     output: &'a mut Output<'o>,
     row_count: usize,
-    /// How many of the blocks that are running have handlers.
+    /// Whether any argument has a collation.
+    has_collated_input: bool,
+    /// How many of this call's blocks that are running have handlers.
     guarded_blocks: usize,
     /// The errors whose handlers are running, innermost last.
     handled: Vec<SqlError>,
@@ -102,6 +106,7 @@ pub fn run(
         variables,
         output,
         row_count: 0,
+        has_collated_input: types.iter().any(|it| is_collatable(it.ty) && it.facts.limit != Limit::Char),
         guarded_blocks: 0,
         handled,
         reworded,
@@ -109,17 +114,20 @@ pub fn run(
     };
     call.set_found(false)?;
     match call.block(&function.body)? {
-        Flow::Return => Ok(()),
+        // As in `plpgsql_exec_function`, the result is converted where no handler of this call is left.
+        Flow::Return(None) => call.end(),
+        Flow::Return(value) => call.give(value),
         _ if routine.returns_set || is_void(routine.returns) || routine.outputs().next().is_some() => call.end(),
         _ => Err(SqlError::new(
             SqlState::FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
             "control reached end of function without RETURN",
-        )),
+        )
+        .certain()),
     }
 }
 
 fn null_not_allowed(message: &str) -> SqlError {
-    SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message)
+    SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message).certain()
 }
 
 impl Call<'_, '_> {
@@ -128,7 +136,10 @@ impl Call<'_, '_> {
         let guarded = usize::from(!block.handlers.is_empty());
         self.guarded_blocks += guarded;
         let changes = self.routine.is_event_trigger().then(|| self.context.session.setting_changes.lock().len());
-        let flow = self.statements(&block.body);
+        let flow = match guarded {
+            0 => self.statements(&block.body),
+            _ => self.context.frame.guard.during(|| self.statements(&block.body)),
+        };
         self.guarded_blocks -= guarded;
         // An error undoes what its block has set.
         if let (Some(count), Err(_)) = (changes, &flow) {
@@ -146,7 +157,7 @@ impl Call<'_, '_> {
             return Err(error);
         };
         if !conditions::may_be_caught(&error, self.context) {
-            return Err(conditions::uncaught(error));
+            return Err(conditions::uncaught(error, self.context));
         }
         for (variable, text) in handler.variables.into_iter().zip([error.state.code(), &error.message]) {
             self.variables.declare(variable, Some(Datum::plain(Type::Text, Value::Text(text.to_owned()))))?;
@@ -164,7 +175,8 @@ impl Call<'_, '_> {
             DeclaredType::Record => self.variables.declare(*variable, None)?,
             DeclaredType::Like(other) => self.variables.declare_like(*variable, *other)?,
             DeclaredType::Named { relation, null } => {
-                self.variables.declare(*variable, Some(null_of_type(relation, null, self.context)?))?
+                let null = null_of_type(relation, null, self.has_collated_input, self.context)?;
+                self.variables.declare(*variable, Some(null))?
             }
             DeclaredType::OfRelation { relation, column } => {
                 self.variables.declare(*variable, Some(null_of_relation(relation, column.as_deref(), self.context)?))?
@@ -209,7 +221,7 @@ impl Call<'_, '_> {
                         return self.statements(body);
                     }
                 }
-                let not_found = || SqlError::new(SqlState::CASE_NOT_FOUND, "case not found");
+                let not_found = || SqlError::new(SqlState::CASE_NOT_FOUND, "case not found").certain();
                 return self.statements(otherwise.as_ref().ok_or_else(not_found)?);
             }
             Statement::Leave { is_exit, label, when } => {
@@ -217,9 +229,10 @@ impl Call<'_, '_> {
                     return Ok(Flow::Leave { is_exit: *is_exit, label: label.as_deref() });
                 }
             }
-            Statement::Return(None) => return self.end().map(|()| Flow::Return),
-            Statement::Return(value) => return self.give(value.as_ref()).map(|()| Flow::Return),
-            Statement::ReturnNext(value) => self.give(value.as_ref())?,
+            Statement::Return(value) => {
+                return value.as_ref().map(|it| self.evaluate(it)).transpose().map(Flow::Return);
+            }
+            Statement::ReturnNext(value) => self.give(value.as_ref().map(|it| self.evaluate(it)).transpose()?)?,
             Statement::ReturnQuery(source) => self.give_rows(source)?,
             Statement::Assign { target, subscript: None, value } => {
                 self.variables.assign(target, self.evaluate(value)?)?
@@ -271,7 +284,7 @@ impl Call<'_, '_> {
                 }
                 match call.statements(body)? {
                     flow @ Flow::Leave { label: Some(label), .. } if Some(label) != own => return Ok(flow),
-                    Flow::Return => return Ok(Flow::Return),
+                    flow @ Flow::Return(_) => return Ok(flow),
                     Flow::Leave { is_exit: true, .. } => break,
                     Flow::Leave { .. } | Flow::Next => {}
                 }
@@ -333,7 +346,8 @@ impl Call<'_, '_> {
             return Err(SqlError::new(
                 SqlState::INVALID_PARAMETER_VALUE,
                 "BY value of FOR loop must be greater than zero",
-            ));
+            )
+            .certain());
         }
         let sign = if is_reverse { -1 } else { 1 };
         Ok((sign * first..=sign * last).step_by(step as usize).map(move |number| sign * number))
@@ -342,15 +356,23 @@ impl Call<'_, '_> {
     fn run_into(&mut self, source: &Source, into: Option<&Into>) -> SqlResult<()> {
         let is_static = matches!(source, Source::Static(_));
         let rows_max = into.filter(|_| is_static).map_or(usize::MAX, |into| 1 + usize::from(into.is_strict));
-        let mut answer = self.rows_of(source, rows_max)?;
+        let takes_only_one = rows_max == 1 && conditions::is_extra_error("too_many_rows", self.context);
+        let mut answer = match source {
+            Source::Static(query @ Query { fragment: Ok(fragment), .. }) if takes_only_one => {
+                self.rows_by(fragment.with_second_row(), query, 2)?
+            }
+            _ => self.rows_of(source, rows_max)?,
+        };
         self.row_count = answer.rows.len();
         if is_static {
             self.set_found(self.row_count > 0)?;
         }
         let Some(Into { targets, is_strict }) = into else { return Ok(()) };
         match self.row_count {
-            0 if *is_strict => Err(SqlError::new(SqlState::NO_DATA_FOUND, "query returned no rows")),
-            2.. if *is_strict => Err(SqlError::new(SqlState::TOO_MANY_ROWS, "query returned more than one row")),
+            0 if *is_strict => Err(SqlError::new(SqlState::NO_DATA_FOUND, "query returned no rows").certain()),
+            2.. if *is_strict || takes_only_one => {
+                Err(SqlError::new(SqlState::TOO_MANY_ROWS, "query returned more than one row").certain())
+            }
             _ => self.variables.assign_row(targets, &answer.columns, answer.rows.drain(..).next()),
         }
     }
@@ -371,11 +393,11 @@ impl Call<'_, '_> {
     }
 
     /// Adds a value to the result, or else the present values of the `OUT` parameters.
-    fn give(&mut self, value: Option<&Query>) -> SqlResult<()> {
+    fn give(&mut self, value: Option<Datum>) -> SqlResult<()> {
         let outputs = self.routine.parameters.iter().enumerate().filter(|(_, it)| it.is_output());
         let outputs = Vec::from_iter(outputs.map(|(variable, _)| Place { variable, field: None }));
         let whole = match (value, &outputs[..]) {
-            (Some(value), _) => Some(self.evaluate(value)?),
+            (Some(value), _) => Some(value),
             (None, [lone]) => Some(self.variables.datum(lone.variable).clone()),
             (None, _) => None,
         };
@@ -432,7 +454,7 @@ impl Call<'_, '_> {
     fn raise(&self, raise: &Raise) -> SqlResult<()> {
         self.raise_is_reworded.set(Some(false));
         let (error, is_reworded) = (self.error_of(raise), self.raise_is_reworded.take() == Some(true));
-        let cause = if is_reworded { ErrorCause::Unmarked } else { ErrorCause::Raised };
+        let cause = if is_reworded { ErrorCause::Certain } else { ErrorCause::Raised };
         let error = SqlError { cause, ..error? };
         if raise.is_error { Err(error) } else { Ok(()) }
     }
@@ -513,27 +535,7 @@ impl Call<'_, '_> {
             if is_for_json { self.variables.read_for_json(place) } else { self.variables.read(place) }
         });
         let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
-        self.run_fragment(fragment, &types, &values, rows_max)
-    }
-
-    fn run_fragment(
-        &self,
-        fragment: &Fragment,
-        types: &[Descriptor],
-        values: &[Value],
-        rows_max: usize,
-    ) -> SqlResult<Rows> {
-        let rows = fragment.run(types, values, rows_max, self.context)?;
-        // The source may have had an error while it planned the query, and so have run a handler.
-        for part in if self.guarded_blocks > 0 { fragment.folded_parts() } else { &[] } {
-            match part.run(types, values, 1, self.context) {
-                Err(error) if conditions::may_be_caught(&error, self.context) => return Err(error.in_doubt()),
-                // It is no expression by itself, as when a name in it is a column's.
-                Err(error) if ["0A", "42"].contains(&&error.state.code()[..2]) => {}
-                outcome => drop(outcome?),
-            }
-        }
-        Ok(rows)
+        fragment.run(&types, &values, rows_max, self.context)
     }
 
     /// Notes that a variable has been given a message in a replica's own words.
@@ -592,7 +594,7 @@ impl Call<'_, '_> {
             Ok((of, value))
         });
         let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
-        self.run_fragment(&Fragment::new(parser_for(self.routine)(text)?, Origin::Written), &types, &values, rows_max)
+        Fragment::new(parser_for(self.routine)(text)?, Origin::Written).run(&types, &values, rows_max, self.context)
     }
 
     fn evaluate(&self, query: &Query) -> SqlResult<Datum> {
@@ -603,7 +605,7 @@ impl Call<'_, '_> {
         let row = answer.rows.pop();
         match &answer.columns[..] {
             _ if !answer.rows.is_empty() => {
-                Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, "query returned more than one row"))
+                Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, "query returned more than one row").certain())
             }
             _ if query.is_row => Ok(Datum::Row { ty: None, columns: answer.columns.clone(), values: row }),
             [only] => Ok(Datum::Scalar(only.of.clone(), row.and_then(|mut row| row.pop()).unwrap_or(Value::Null))),
@@ -623,7 +625,8 @@ impl Call<'_, '_> {
     /// What an expression's value prints as, unless it is NULL.
     fn text(&self, query: &Query) -> SqlResult<Option<String>> {
         let (of, value) = self.variables.as_value(self.evaluate(query)?)?;
-        (!value.is_null()).then(|| output(&value, of.ty, &self.context.locale)).transpose()
+        let (ty, value) = as_names(value, of.ty, self.context)?;
+        (!value.is_null()).then(|| output(&value, ty, &self.context.locale)).transpose()
     }
 }
 

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use freshet_context::namespace::PG_CATALOG;
+use freshet_syntax::names::is_bare_call;
 use freshet_syntax::walk;
 use freshet_types::SqlResult;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, SelectItem, SetExpr};
@@ -93,6 +94,8 @@ impl Scopes {
             if let Some(expr) = expression_of(&query).filter(|_| is_expression) {
                 let is_name = match unparenthesized(expr) {
                     ast::Expr::Value(literal) => matches!(literal.value, ast::Value::Placeholder(_)),
+                    // The binder knows whether such a word is a keyword, which is never a variable.
+                    ast::Expr::Identifier(word) if may_be_keyword_call(word) => false,
                     other => Variable::of(other).is_some(),
                 };
                 only_variable = parameters.first().filter(|it| is_name && it.field.is_none()).map(|it| it.variable);
@@ -110,6 +113,10 @@ impl Scopes {
         });
         Query { fragment, parameters, is_for_json, only_variable, is_row }
     }
+}
+
+fn may_be_keyword_call(word: &ast::Ident) -> bool {
+    is_bare_call(word) || word.quote_style.is_none() && word.value.eq_ignore_ascii_case("system_user")
 }
 
 /// For each of a query's parameters, whether it stands only as the argument of `to_json` or `to_jsonb`.

@@ -3,7 +3,7 @@
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::query::{Connective, Node, Query, Word};
-use super::vector::{POSITION_MAX, take_lexeme, weight_of};
+use super::vector::{LEXEME_BYTES_MAX, POSITION_MAX, take_lexeme, weight_of};
 use super::words::Configuration;
 use crate::known::letters::Letters;
 
@@ -144,7 +144,10 @@ impl Reader<'_> {
         if self.text.contains(|it: char| it.is_whitespace() && !it.is_ascii_whitespace()) {
             return SqlError::unsupported("a tsquery with an unusual space");
         }
-        SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error in tsquery: \"{}\"", self.text))
+        let error = SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error in tsquery: \"{}\"", self.text));
+        // PostgreSQL has other codes for a distance or a word that is too long.
+        let has_distance = self.text.split('<').skip(1).any(|it| it.starts_with(|next: char| next.is_ascii_digit()));
+        if has_distance || self.text.len() > LEXEME_BYTES_MAX { error } else { error.certain() }
     }
 
     fn take(&mut self, symbol: char) -> bool {

@@ -4,6 +4,7 @@ mod built_ins;
 mod cursors;
 mod generated;
 mod in_force;
+mod late_rights;
 mod login_triggers;
 mod logins;
 mod names;

@@ -75,3 +75,116 @@ async fn what_a_replica_lacks_is_not_blamed_on_the_function() {
     assert_alike(&[functions.into()], &["SELECT depth(5)"], &["SELECT * FROM ids() ORDER BY 1", "SELECT depth(40)"])
         .await;
 }
+
+#[tokio::test]
+async fn no_handler_catches_the_conversion_of_its_functions_result() {
+    let function = |name: &str, returns: &str, statement: &str| {
+        format!(
+            "CREATE FUNCTION {name}(it text) RETURNS {returns} LANGUAGE plpgsql AS $$
+             BEGIN {statement}; EXCEPTION WHEN OTHERS THEN RETURN{}; END $$;",
+            if returns.starts_with("SETOF") { "" } else { " NULL" }
+        )
+    };
+    let functions = [
+        "CREATE DOMAIN code AS text CHECK (length(VALUE) = 2);".into(),
+        function("number", "int", "RETURN it"),
+        function("from_a_loop", "int", "LOOP RETURN it; END LOOP"),
+        function("coded", "code", "RETURN it"),
+        function("cast_within", "int", "RETURN it::int"),
+        function("numbers", "SETOF int", "RETURN NEXT it"),
+    ];
+    let everyday = [
+        "SELECT number('')",
+        "SELECT from_a_loop('x')",
+        "SELECT coded('abc')",
+        "SELECT number('7'), coded('ab'), cast_within('x')",
+        "SELECT * FROM numbers('x')",
+    ];
+    assert_alike(&functions, &everyday, &[]).await;
+}
+
+#[tokio::test]
+async fn no_handler_catches_the_error_of_a_row_that_the_source_skips() {
+    let count = |name, rest: &str| guarded(name, &format!("SELECT count(*) INTO n FROM readings {rest}"));
+    let functions = [
+        "CREATE FUNCTION tenant() RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'none'; END$$;
+         CREATE FUNCTION parts(text) RETURNS SETOF int LANGUAGE plpgsql AS $$BEGIN RAISE 'none'; END$$;
+         CREATE VIEW high AS SELECT * FROM readings WHERE reading::int > 41 AND reading LIKE '4%';"
+            .into(),
+        count("like_last", "WHERE reading::int > 41 AND reading LIKE '4%'"),
+        count("joined", "a JOIN readings b ON a.reading::int > 41 AND a.reading ~ '^4' AND a.id = b.id"),
+        guarded("in_a_view", "n := (SELECT count(*) FROM high)"),
+        guarded("of_found_row", "SELECT reading::int INTO n FROM readings WHERE id < 2 AND reading <> ''"),
+        guarded("of_subquery", "n := coalesce((SELECT reading::int FROM readings WHERE id = 1), 0)"),
+        count("of_variable", "WHERE reading <> '' AND id = it::int"),
+        count("of_setting", "WHERE reading <> '' AND id = current_setting('app.id')::int"),
+        count("of_function", "WHERE reading <> '' AND id = tenant()"),
+        count("of_no_row", "WHERE id = 99 AND reading = current_setting('app.none')"),
+        guarded("of_set", "SELECT part INTO n FROM parts(it) AS part WHERE part > 0"),
+    ];
+    let everyday = [
+        "SELECT of_found_row(), of_subquery()",
+        "SELECT of_variable('x')",
+        "SELECT of_setting()",
+        "SET app.id = '';; SELECT of_setting()",
+        "SELECT of_function()",
+        "SELECT of_set()",
+    ];
+    let rare = ["SELECT like_last()", "SELECT joined()", "SELECT in_a_view()", "SELECT of_no_row()"];
+    assert_alike(&functions, &everyday, &rare).await;
+}
+
+#[tokio::test]
+async fn no_handler_catches_a_denial_of_what_the_sources_plan_drops() {
+    let functions = [
+        guarded("dropped_call", "SELECT CASE WHEN it = '' THEN 0 ELSE closed() END INTO n"),
+        guarded("dropped_query", "SELECT 1 INTO n WHERE it = '' OR EXISTS (SELECT FROM readings)"),
+        guarded("denied_call", "n := closed()"),
+        guarded("denied_table", "n := (SELECT count(*) FROM readings WHERE id > 0 AND id < 9)"),
+    ];
+    let closed =
+        "CREATE ROLE guest LOGIN; CREATE FUNCTION closed() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+                  REVOKE ALL ON FUNCTION closed FROM PUBLIC;";
+    let trio = Trio::start(&format!("{READINGS} {closed} {}", functions.concat())).await;
+    let rare = ["SELECT dropped_call()", "SELECT dropped_query()"];
+    Login { trio: &trio, user: "guest" }.assert_alike(&["SELECT denied_call()", "SELECT denied_table()"], &rare).await;
+}
+
+#[tokio::test]
+async fn a_handler_catches_only_what_is_known_to_be_the_sources_error() {
+    let functions = [
+        guarded("safe_to_date", "RETURN to_date(it, 'YYYY-MM-DD')"),
+        guarded("safe_to_time", "RETURN to_timestamp(it, 'YYYY-DDD HH12')"),
+        guarded("decoded", "RETURN decode(it, 'base64')"),
+        guarded("far_date", "RETURN make_date(it::int, 1, 1)"),
+        guarded("has_table", "PERFORM it::regclass; n := 1"),
+        guarded("searched", "RETURN to_tsquery('english', it)"),
+        guarded("run", "EXECUTE it INTO n"),
+    ];
+    let everyday = [
+        "SELECT safe_to_date('1990-02-30'), safe_to_date('1990-13-01'), safe_to_date('1990-05-17')",
+        "SELECT decoded('?'), decoded('YQ'), decoded('YQ==')",
+        "SELECT has_table('readings'), has_table('nothing'), has_table('public.nothing')",
+        "SELECT searched('red dog'), searched('red & dog')",
+    ];
+    let rare = [
+        "SELECT safe_to_date('1984-00-00')",
+        "SELECT safe_to_date('0000-00-00')",
+        "SELECT safe_to_time('2024-000 01')",
+        "SELECT decoded('YR==')",
+        "SELECT decoded('YQ==YQ==')",
+        "SELECT far_date('300000')",
+        "SELECT has_table('nowhere.nothing')",
+        "SELECT run('SELECT id FROM nothing')",
+        "SELECT run('SELEC')",
+    ];
+    assert_alike(&functions, &everyday, &rare).await;
+}
+
+#[tokio::test]
+async fn a_callers_handler_misses_no_error_that_the_source_has_in_planning() {
+    let unreached = "CREATE FUNCTION unreached(x text) RETURNS int STABLE LANGUAGE plpgsql AS
+        'BEGIN PERFORM FROM readings WHERE id < 0 AND reading = x::int::text; RETURN 0; END';";
+    let functions = [unreached.into(), guarded("careful", "n := unreached(it)")];
+    assert_alike(&functions, &["SELECT careful('1')"], &["SELECT careful('z')"]).await;
+}

@@ -5,10 +5,12 @@ mod bounds;
 mod declared_types;
 mod effects;
 mod everyday_forms;
+mod exact_types;
 mod handlers;
 mod hidden_values;
 mod kept_plans;
 mod needless_calls;
+mod settings;
 mod snapshots;
 
 use crate::harness::wait_for;

@@ -1,0 +1,79 @@
+//! What the stream does not mark, such as a grant on a database, still decides in commit order which rows a role sees.
+
+use crate::harness::{sql, wait_for};
+use crate::postgres_source::Trio;
+use crate::postgres_source::right_or_refused::try_sql;
+
+/// What each table's policy asks, the change that makes it true, and the one that makes it false.
+const GUARDS: [(&str, &str, &str); 5] = [
+    (
+        "has_database_privilege('postgres', 'CREATE')",
+        "GRANT CREATE ON DATABASE postgres TO ann",
+        "REVOKE CREATE ON DATABASE postgres FROM ann",
+    ),
+    (
+        "has_schema_privilege('acme', 'CREATE')",
+        "GRANT CREATE ON SCHEMA acme TO ann",
+        "REVOKE CREATE ON SCHEMA acme FROM ann",
+    ),
+    ("has_sequence_privilege('tickets', 'USAGE')", "GRANT USAGE ON tickets TO ann", "REVOKE USAGE ON tickets FROM ann"),
+    (
+        "(SELECT rolcreatedb FROM pg_roles WHERE rolname = current_user)",
+        "ALTER ROLE ann CREATEDB",
+        "ALTER ROLE ann NOCREATEDB",
+    ),
+    ("is_open()", "COMMENT ON SCHEMA acme IS 'open'", "COMMENT ON SCHEMA acme IS 'closed'"),
+];
+
+#[tokio::test]
+async fn no_policy_shows_a_later_row_by_an_older_catalog() {
+    let mut schema = "CREATE ROLE ann LOGIN; CREATE SCHEMA acme; CREATE SEQUENCE tickets;
+        CREATE FUNCTION is_open() RETURNS bool STABLE LANGUAGE plpgsql AS
+            $$BEGIN RETURN obj_description('acme'::regnamespace, 'pg_namespace') = 'open'; END$$;"
+        .to_owned();
+    for (number, (guard, opening, _)) in GUARDS.iter().enumerate() {
+        schema += &format!(
+            "CREATE TABLE t{number} (id int PRIMARY KEY); INSERT INTO t{number} VALUES (1); GRANT SELECT ON t{number} TO ann;
+             ALTER TABLE t{number} ENABLE ROW LEVEL SECURITY; CREATE POLICY guard ON t{number} USING ({guard}); {opening};"
+        );
+    }
+    let trio = Trio::start(&schema).await;
+    trio.catch_up(&trio.replica).await;
+    let ann = trio.replica_as("ann").await;
+    for (number, (guard, _, closing)) in GUARDS.iter().enumerate() {
+        let query = format!("SELECT id FROM t{number}");
+        assert_eq!(wait_for("the first row", async || try_sql(&ann, &query).await.ok()).await, ["1"], "{guard}");
+        trio.run(closing).await;
+        trio.run(&format!("INSERT INTO t{number} VALUES (2)")).await;
+        trio.catch_up(&trio.replica).await;
+        assert_eq!(wait_for("an answer", async || try_sql(&ann, &query).await.ok()).await, [""; 0], "{guard}");
+    }
+}
+
+#[tokio::test]
+async fn the_record_of_statements_is_closed_under_every_name() {
+    let trio = Trio::start(
+        "CREATE ROLE ann LOGIN; CREATE SCHEMA tools; GRANT USAGE ON SCHEMA tools TO PUBLIC;
+         CREATE EXTENSION pg_stat_statements SCHEMA tools",
+    )
+    .await;
+    trio.catch_up(&trio.replica).await;
+    let ann = trio.replica_as("ann").await;
+    let steps = [
+        ("REVOKE SELECT ON tools.pg_stat_statements FROM PUBLIC", Some("42501")),
+        ("GRANT SELECT ON tools.pg_stat_statements TO ann", None),
+        ("REVOKE EXECUTE ON FUNCTION tools.pg_stat_statements FROM PUBLIC", Some("42501")),
+    ];
+    for (change, denial) in steps {
+        trio.run(change).await;
+        let superuser = trio.catch_up(&trio.replica).await;
+        for name in
+            ["tools.pg_stat_statements", "pg_stat_statements", "pg_catalog.pg_stat_statements", "freshet_statements"]
+        {
+            let query = format!("SELECT query FROM {name}");
+            let error = try_sql(&ann, &query).await.err();
+            assert_eq!(error.as_ref().map(|it| it.code().unwrap().code()), denial, "{name} after {change}");
+            sql(&superuser, &query).await;
+        }
+    }
+}
