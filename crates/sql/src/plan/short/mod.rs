@@ -125,7 +125,7 @@ impl ShortPlan {
 
     /// Whether it only looks up one whole key in each table.
     pub fn is_bounded(&self) -> bool {
-        !self.tree.runs_routines && self.subqueries.iter().chain([&self.loops]).all(Loops::only_look_up_keys)
+        !self.tree.runs_routines && self.subqueries.iter().chain([&self.loops]).all(only_look_up_keys)
     }
 
     /// Chooses between streaming the rows and gathering them. The statement has so many `parameters`.
@@ -229,4 +229,13 @@ fn can_be_report(query: &Query) -> bool {
             && !matches!(&joined.source, Source::Queries { arms, .. } | Source::Recursion { arms, .. } if !arms.iter().all(can_be_report))
     };
     query.tables.iter().all(can_join) && query.limit.iter().chain(&query.offset).all(is_plain)
+}
+
+/// Whether each loop finds one row at most, by a whole key.
+fn only_look_up_keys(loops: &Loops) -> bool {
+    loops.steps.iter().all(|step| match &step.feed {
+        Feed::Table(way) => way.access().is_one_key(),
+        Feed::Queries(arms) => arms.iter().all(|arm| only_look_up_keys(&arm.loops)),
+        Feed::Partitions(_) | Feed::Computed { .. } => false,
+    })
 }

@@ -195,7 +195,7 @@ impl Way {
         !self.table.primary_key.is_empty() && self.table.primary_key.iter().all(has)
     }
 
-    fn access(&self) -> &Access {
+    pub(super) fn access(&self) -> &Access {
         let Leg::Key(access) = &self.paths[0].legs[0] else { unreachable!("the first path goes by the key") };
         access
     }
