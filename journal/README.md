@@ -180,6 +180,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [581](581-plans-that-outlast-ddl.md) Plans that outlast DDL on other names
 - [591](591-the-whole-text-parser.md) The whole text parser, and other languages
 - [602](602-checking-queries-and-forwarding.md) Checking an application's queries, and a design for forwarding the rest
+- [730](730-which-errors-a-handler-catches.md) A handler catches only an error that is marked as the source's
 
 ## Memory
 
@@ -318,6 +319,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [472](472-a-table-in-doubt-stays-off.md) A table in doubt stays off
 - [490](490-login-triggers.md) Login triggers
 - [491](491-revoked-functions-and-closed-schemas.md) Revoked functions and closed schemas
+- [731](731-confirming-the-mirror.md) A statement that reads tables and the catalog waits until the mirror is confirmed
 
 ## Operation
 

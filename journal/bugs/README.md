@@ -206,6 +206,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function that had waited past `CREATE OR REPLACE` called the old body](function-calls-an-old-body-after-its-wait.md)
 - Fixed: [A function did not cut a `name` or a `"char"`](function-does-not-cut-a-name-or-a-char.md)
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
+- Fixed: [A function ignored `plpgsql.extra_errors`](function-ignores-its-extra-errors.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](function-is-told-a-position-beyond-its-snapshot.md)
 - **Open:** [A function of one table's row takes the row of another table with the same columns](function-takes-the-row-of-another-table.md)
@@ -218,6 +219,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
+- Fixed: [A handler caught the error of a date that the source reads](handler-catches-a-date-that-the-source-reads.md)
+- Fixed: [A handler caught the error of a row that the source skips](handler-catches-a-row-that-the-source-skips.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
 - Fixed: [A handler did not run for an error that the source has in planning](handler-misses-an-error-of-planning.md)
 - Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](handler-that-only-logs-the-message-is-refused.md)
@@ -239,6 +242,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`json_agg` of a function's rows lacked its line breaks](json-agg-of-a-functions-rows-lacks-its-line-breaks.md)
 - Fixed: [`json_agg` of an outer query's whole row was aggregated in the subquery](json-agg-of-an-outer-row.md)
 - Fixed: [A JSON array was expanded before its guard](json-array-is-expanded-before-its-guard.md)
+- Fixed: [The JSON of `pg_index` had its columns as a string](json-of-an-index-has-its-columns-as-a-string.md)
 - Fixed: [`jsonb_to_record` of NULL dropped the row](json-to-record-of-null-drops-the-row.md)
 - Fixed: [A JSON view was refused for an excluded column that it does not use](json-view-without-the-excluded-column-is-refused.md)
 - Fixed: [Outside UTF-8, a computed `jsonb` had its keys in another order, and a long name was cut elsewhere](jsonb-orders-its-keys-by-utf-8.md)
@@ -252,6 +256,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](limited-cancel-query-is-refused.md)
 - Fixed: [`char(3) IN ('a'::name, ' ')` gave a row too many](list-of-a-name-and-a-character-gives-an-extra-row.md)
 - Fixed: [A literal beside an array of a domain was not rounded](literal-beside-an-array-of-a-domain.md)
+- Fixed: [A literal in a polymorphic call skipped its domain's precision and check](literal-skips-the-domain-of-a-polymorphic-call.md)
 - Fixed: [`LOCK TABLE` needed no grant](lock-table-needs-no-grant.md)
 - Fixed: [A setting in a login's options kept its backslashes](login-options-keep-their-backslashes.md)
 - Fixed: [A login trigger finds in `pg_settings` the old value of what it has just set](login-trigger-reads-old-pg-settings.md)
@@ -290,10 +295,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An outer table's `*` in a subquery is `42P01`](outer-tables-star-is-called-missing.md)
 - Fixed: [A row variable ignored its type's own cast](own-cast-is-ignored-for-a-row-variable.md)
 - Fixed: [A literal default was read again by each session that inserts](own-defaults-are-read-again.md)
-- **Open:** [With `pg_catalog` late in the search path, a built-in configuration of text search is used in place of the source's own of that name](own-text-search-configuration-hides-no-built-in-one.md)
+- Fixed: [With `pg_catalog` late in the search path, a built-in configuration of text search stood in for the source's own](own-text-search-configuration-hides-no-built-in-one.md)
 - Fixed: [A page called its function for rows past its limit](page-calls-its-function-for-rows-past-the-limit.md)
 - Fixed: [Paging changed which rows `DISTINCT ON` kept](paging-changes-the-rows-of-distinct-on.md)
 - Fixed: [A parameter in a `FILTER` lost its time of day](parameter-in-a-filter-loses-its-time-of-day.md)
+- Fixed: [A parameter that was declared as `"char"` or `name` kept all its text](parameter-of-a-short-string-type-is-not-cut.md)
 - Fixed: [A parameter that a subquery shares could not have two integer types beside it](parameter-shared-with-a-subquery.md)
 - Fixed: [A function in a parenthesised join did not see the table before it](parenthesised-join-does-not-see-the-table-before-it.md)
 - Fixed: [The parser read some rare forms otherwise than PostgreSQL](parser-reads-rare-forms-otherwise.md)
@@ -420,6 +426,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](timeline-hides-a-restore.md)
 - Fixed: [`to_json` ignored an enum's own cast](to-json-ignores-an-enums-own-cast.md)
 - Fixed: [A select list could not begin with a column named `top`](top-is-taken-for-a-keyword.md)
+- Fixed: [A threshold of `pg_trgm` was empty after a reset, and had no bounds](trigram-threshold-is-empty-after-a-reset.md)
 - Fixed: [`ts_rank` differed in its last digits behind PostgreSQL 19](ts-rank-differs-behind-19.md)
 - Fixed: [A copy that ran beside the source could pass for its promoted standby](twin-passes-for-a-clean-failover.md)
 - Fixed: [Two policies with two overloads of one function closed their table](two-policies-with-two-overloads-close-the-table.md)
@@ -508,7 +515,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An excluded table was replicated if it was renamed after a decoder's short first start](excluded-table-renamed-after-a-short-first-start-is-replicated.md)
 - Fixed: [An `--exclude` that matched no table was accepted in silence](exclusion-that-matches-nothing-is-silent.md)
 - Fixed: [`EXPLAIN ANALYZE` showed values that a view hides](explain-analyze-shows-denied-values.md)
-- **Open:** [Whether `EXPLAIN ANALYZE` is refused tells a role if a view hides many rows](explain-analyze-tells-of-a-views-hidden-rows.md)
+- Fixed: [Whether `EXPLAIN ANALYZE` was refused told a role if a view hides many rows](explain-analyze-tells-of-a-views-hidden-rows.md)
 - Fixed: [`EXPLAIN` showed the result of a closed function](explain-shows-a-closed-functions-result.md)
 - Fixed: [A row that was never fetched set the tenant](fetchval-sets-the-tenant-of-a-row-it-never-got.md)
 - Fixed: [A kept call had a table's old columns](function-keeps-a-columns-old-type.md)
@@ -516,6 +523,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A guard beside a volatile call was never called](guard-beside-a-volatile-function-is-never-called.md)
 - Fixed: [A materialized query's guard was dropped unless it made the call itself](guard-in-a-materialized-query-is-still-dropped.md)
 - Fixed: [A guard was not called in an unread column of `VALUES`, a limited union or a materialized window](guard-in-values-or-a-limited-union-is-not-called.md)
+- Fixed: [A handler caught the conversion of its function's result](handler-catches-the-conversion-of-a-result.md)
 - Fixed: [pg_has_role stayed true in an open transaction](has-role-stays-true-in-an-open-transaction.md)
 - Fixed: [A held cursor missed the last SET before its commit](held-cursor-misses-the-last-set-before-its-commit.md)
 - Fixed: [The hint for a user with no role dropped that user's limits](hint-for-a-locked-out-user-opens-every-table.md)
@@ -549,6 +557,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind PgBouncer, a tenant got another tenant's schema](pgbouncer-gives-a-tenant-another-tenants-schema.md)
 - Fixed: [A later error in a pipeline undid DISCARD ALL](pipelined-discard-all-is-undone.md)
 - **Open:** [To plan a copy's query, PostgreSQL runs a function in the table's index, and not always with its owner's rights](planning-a-copy-runs-a-users-function.md)
+- Fixed: [A policy showed later rows by a privilege that had been revoked](policy-goes-by-a-revoked-privilege.md)
 - Fixed: [A policy on a whole row ignored an excluded column](policy-on-a-partial-row.md)
 - Fixed: [A policy's error quoted a hidden row](policys-error-quotes-a-hidden-row.md)
 - Fixed: [A policy's function went by memberships older than the rows](policys-function-goes-by-old-memberships.md)
@@ -556,6 +565,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A removed user's connections lived on](removed-user-stays-connected.md)
 - Fixed: [After SET ROLE, a renamed role kept its old name](renamed-role-keeps-its-old-name.md)
 - Fixed: [What was kept off reached replicas through a row type, or a new table](repack-log-shows-an-excluded-column.md)
+- Fixed: [`RETURN current_user` gave the role, and not the variable of that name](returned-variable-is-taken-for-the-sessions-user.md)
 - Fixed: [A revoked built-in function still ran behind an operator, a cast or PL/pgSQL's EXECUTE](revoked-built-in-function-runs-where-it-is-not-named.md)
 - Fixed: [Revoked built-in functions still ran](revoked-built-in-functions-still-run.md)
 - Fixed: [A catalog that the source has closed stays open on replicas](revoked-catalog-stays-readable.md)
@@ -563,6 +573,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A revoked function still ran in an open transaction](revoked-function-runs-in-an-open-transaction.md)
 - Fixed: [A revoked `set_config` still changed the tenant](revoked-set-config-still-changes-the-tenant.md)
 - Fixed: [A revoked `pg_sleep` or `generate_series` ran again](revoked-sleep-and-series-run-again.md)
+- Fixed: [The record of statements was open under its other names](revoked-statements-are-read-under-another-name.md)
 - Fixed: [`BYPASSRLS` that was taken and given back between two readings went unseen](role-altered-and-restored-between-readings.md)
 - Fixed: [With credentials, a login that was no role read every table unless a list said otherwise](roles-txt-with-a-bom-opens-the-first-login.md)
 - Fixed: [A table that was rotated unseen, and then got a new owner, was replicated](rotated-table-with-a-new-owner-escapes-its-exclusion.md)
@@ -588,6 +599,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A decoder that was upgraded from 0.1.0 forgot, with its disk, to keep rows under row security off the nodes](upgraded-decoder-forgets-row-security-with-its-disk.md)
 - **Open:** [A stream from 0.1.0 spools the rows of a job that enables row security](upgraded-stream-spools-a-job-that-enables-row-security.md)
 - Fixed: [`freshet user` commands that ran at once undid each other](user-commands-at-once-undo-each-other.md)
+- Fixed: [A variable of `regclass` was plain text, and so no longer guarded dynamic SQL](variable-of-regclass-is-plain-text.md)
 - Fixed: [A view dropped its revoked sort key, and showed other rows](view-drops-its-revoked-sort-key-and-shows-other-rows.md)
 - Fixed: [A view was stored as other SQL than it was given](view-text-is-not-what-was-given.md)
 - Fixed: [A view that masks a column by role showed it to an outsider](view-that-asks-for-a-role-answers-wrongly.md)
@@ -711,6 +723,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Writers that wait for a wide row hold up all reads of other wide rows](lock-waiters-block-reads-of-wide-rows.md)
 - Fixed: [After a failover behind a proxy, the decoder does not log in for minutes](logins-stay-throttled-after-a-failover-behind-a-proxy.md)
 - Fixed: [A query with more than 128 joins in a chain never ended](long-chain-of-joins-never-ends.md)
+- Fixed: [A long name of a type overflowed the stack](long-name-of-a-type-kills-the-replica.md)
 - Fixed: [Two long statements that wait for a row stop other tables' writers](long-statements-of-jobs-stop-other-writers.md)
 - **Open:** [A loop that polls the position by a subquery runs until it is cancelled](loop-that-polls-the-position-by-a-subquery-never-ends.md)
 - Fixed: [Replicas stopped answering if the source lost the slot and restarted, though it had lost no commit](lost-slot-and-a-restart-stop-replicas.md)
@@ -891,6 +904,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Prepared calls kept their functions outside the budget](prepared-calls-keep-their-functions-outside-the-budget.md)
 - Fixed: [Prepared `SELECT *` statements overran the budget](prepared-select-star-overruns-the-budget.md)
 - Fixed: [A primary goes far over `--memory` with a few ordinary sessions](primary-memory-outside-the-budget.md)
+- Fixed: [Quoting a text again and again took memory without bound](quoting-again-and-again-has-no-bound.md)
 - Fixed: [`RAISE` built its message outside the budget](raise-builds-its-message-outside-the-budget.md)
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](ranges-of-a-copy-overrun-a-thin-link.md)
 - Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](reads-queue-behind-jobs-for-wide-rows.md)
@@ -965,6 +979,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Fetching one row is refused if that row changes a setting twice](fetchval-of-one-row-that-sets-twice-is-refused.md)
 - Fixed: [A short query did not wait for its function's table](function-does-not-wait-for-its-table.md)
 - Fixed: [A grant on a built-in function failed `pg_dump`](grant-on-a-built-in-function-fails-pg-dump.md)
+- Fixed: [An error whose handler was skipped passed for the application's own mistake](handler-is-skipped-and-its-error-reaches-the-client.md)
 - Fixed: [The timeout for idle transactions ended a session that had only prepared a statement](idle-timeout-ends-a-session-that-only-prepared.md)
 - **Open:** [The information schema's options of foreign objects are refused](information-schema-options-are-refused.md)
 - Fixed: [`information_schema.parameters` is refused](information-schema-parameters-is-refused.md)
