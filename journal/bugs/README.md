@@ -778,6 +778,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Jobs that have been rolled back fill the decoder's disk again and again](rolled-back-jobs-fill-the-disk-again.md)
 - Fixed: [Long values that have been rolled back to a savepoint are spilled again and again](rolled-back-savepoints-fill-the-disk-again.md)
 - Fixed: [Schemas that many roles may use killed the decoder](schemas-that-many-roles-may-use-kill-the-decoder.md)
+- Fixed: [A query that built a missing index ignored timeouts and cancels](search-that-builds-its-index-ignores-its-timeout.md)
 - Fixed: [A second cluster with the same slot name takes the first one's slot at its next restart](second-cluster-takes-the-slot.md)
 - Fixed: [One report halts a replica that may open only 1,024 files](segments-use-up-open-files.md)
 - Fixed: [A session panicked as its leader stepped down](session-panics-as-its-leader-steps-down.md)
@@ -859,6 +860,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A GIN index took thirty times a document's size, outside the budget](gin-index-takes-thirty-times-a-documents-size.md)
 - Fixed: [An idle transaction in another database kept the catalog polled, so that migrations cost copies](idle-transaction-makes-every-migration-cost-a-copy.md)
 - Fixed: [An index on a wrapper of `text::date` was not used](index-on-a-date-wrapper-is-no-longer-used.md)
+- Fixed: [An index on an expression was built under an id that no query used](index-on-an-expression-is-built-twice.md)
 - Fixed: [No index was built under a `CREATE COLLATION`](index-under-the-sources-own-collation-is-never-built.md)
 - Fixed: [A resumed job was read from its start if an older one had just ended](job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A job with a savepoint for each long value is not streamed](job-of-savepoints-and-long-values-is-not-streamed.md)
