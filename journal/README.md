@@ -59,6 +59,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [191](191-a-thin-link-again.md) A thin link again: pauses, interruptions and urgent chunks
 - [240](240-values-that-can-grow.md) Stored values that can grow, and reading format 7
 - [241](241-what-the-stream-says-of-a-commit.md) What the stream says of a commit, and where later needs fit
+- [710](710-files-that-must-agree.md) Files that must agree
 
 ## The store
 

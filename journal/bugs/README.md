@@ -30,6 +30,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A damaged voter that had led alone replaced its files with those of a removed voter](damaged-lone-voter-copies-a-removed-one.md)
 - Fixed: [The decoder dropped another subscriber's slot, and that subscriber skipped commits](decoder-drops-a-subscribers-slot.md)
 - Fixed: [The decoder rewrote its user's publication, and another subscriber lost commits](decoder-rewrites-the-users-publication.md)
+- Fixed: [A decoder with an old catalog file lost every later row of a table](decoder-with-an-old-catalog-file-loses-rows.md)
 - Fixed: [If the slot's WAL had been deleted, or the sender failed on a row, the decoder reconnected for ever](deleted-wal-stops-the-decoder-for-good.md)
 - Fixed: [After its disk had once been full, a replica kept no last copy of a halted table](disk-that-was-once-full-drops-every-last-copy.md)
 - Fixed: [A new primary that was far away was never chosen while the old one answered](distant-new-primary-is-never-chosen.md)
@@ -91,6 +92,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restart of the decoder after a restore lost a part of a new commit](restart-after-a-restore-loses-a-new-commit.md)
 - Fixed: [After a restore that went far back, no copy of the lost commits was kept](restore-far-back-keeps-no-copy.md)
 - Fixed: [After a restore from a dump, replicas showed the lost commits and nobody could save them](restore-from-a-dump-leaves-nothing-to-salvage.md)
+- Fixed: [A restore of a replica without its checkpoint dropped commits in silence](restore-of-a-replica-without-its-checkpoint-drops-commits.md)
 - Fixed: [Commits were skipped on a standby whose WAL a restored primary had overwritten](restored-primary-overwrites-its-standbys-wal.md)
 - Fixed: [A crash while a transaction with 16,384 or more cuts was being retired could lose a row](retirement-cut-in-two.md)
 - Fixed: [A savepoint that had just begun was taken for aborted](savepoint-that-just-begins-is-taken-for-aborted.md)
@@ -100,6 +102,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A slot that was moved to between the lost commit and the next landmark hid a restore, for good](slot-moved-a-little-hides-a-restore.md)
 - Fixed: [`source remove` dropped another subscriber's slot](source-remove-drops-a-subscribers-slot.md)
 - Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](standbys-landmark-hides-a-restore.md)
+- Fixed: [A replica deleted a store that it could not open](store-that-cannot-be-read-is-deleted-as-damaged.md)
 - Fixed: [Rows were lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
 - Fixed: [A table that was made in single-user mode never changed](table-made-in-single-user-mode-never-changes.md)
 - Fixed: [A change of the catalog while the slot was being made lost a table's later rows](table-published-while-the-slot-is-made-loses-commits.md)
@@ -113,6 +116,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Rows were lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
 - Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](vacuum-full-makes-an-unsound-index-a-key.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](verify-destroys-a-table-on-the-source.md)
+- Fixed: [A voter with an old control file led alone, beside its group](voter-with-an-old-control-file-leads-alone.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](voters-on-old-disks-lead-until-a-follower-calls.md)
 - Fixed: [Voters that were all put back to one snapshot took writes, though their followers were ahead](voters-on-one-snapshot-take-writes.md)
 - Fixed: [With `--read wal`, commits were skipped after a restore of the source, or the decoder was stuck](wal-restored-source-skips-commits.md)
@@ -122,6 +126,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [The built-in primary freed an advisory lock before its holder's commit showed](advisory-lock-is-freed-before-its-holders-commit-shows.md)
 - Fixed: [An aggregate needed the caller's rights to its steps](aggregate-needs-the-callers-rights-to-its-steps.md)
 - Fixed: [An altered built-in configuration of text search was ignored](altered-text-search-is-ignored.md)
 - Fixed: [`= ANY (ARRAY[…])` and `LIKE` found other rows of `citext` and `char`](any-of-an-array-is-taken-for-in.md)
@@ -175,6 +180,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`verify` said "agrees" having compared nothing](documented-verify-passes-unread-tables.md)
 - Fixed: [A domain's parameter called its base type's overload](domain-parameter-calls-its-base-types-overload.md)
 - Fixed: [A domain's new constraint reached functions late](domains-constraint-reaches-functions-late.md)
+- Fixed: [A restart of the decoder forgot that the sequences were in doubt](doubt-about-sequences-ends-with-the-decoder.md)
 - Fixed: [In a block with a handler, a query is refused for an error in a branch that the source drops](dropped-branch-beside-a-handler-is-refused.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](dropped-column-read-from-cache.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
@@ -493,9 +499,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 - Fixed: [Without credentials, any user of the machine read every table](any-local-user-reads-every-table.md)
 - Fixed: [A mistake in the `--config` file prints the source's password](bad-config-prints-the-password.md)
+- Fixed: [A bare column with a wrong letter excluded nothing](bare-column-with-a-wrong-letter-excludes-nothing.md)
 - Fixed: [A bare entry of `--exclude-columns` that matched nothing was silent](bare-excluded-column-that-matches-nothing-is-silent.md)
 - Fixed: [Behind the built-in primary, exclusions were accepted and ignored](built-in-primary-ignores-exclusions.md)
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
+- Fixed: [The catalog's checkpoint kept an excluded default whose column number an open transaction had reused](checkpoint-keeps-a-default-whose-column-number-is-reused.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
 - **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
 - Fixed: [The count of reports told a role how many rows a view or a function hides](count-of-reports-tells-of-hidden-rows.md)
@@ -542,6 +550,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The look at what planning would run misses casts and negators](look-at-planned-code-misses-casts.md)
 - Fixed: [A decoder that lost its disk sent a column that was being kept off](lost-decoder-disk-forgets-a-kept-off-column.md)
 - Fixed: [A mistyped list of columns excluded nothing](mistyped-column-list-excludes-nothing.md)
+- Fixed: [A narrowed copy kept a column whose exclusion arrived before its table's definition](narrowed-copy-keeps-a-column-whose-exclusion-came-first.md)
 - Fixed: [A narrowed copy kept an excluded column after a swap of names](narrowed-copy-keeps-an-excluded-column-after-a-rename.md)
 - Fixed: [A decoder on a new disk sends what was kept off, if no replica tells it in time](new-decoder-disk-with-no-replica-forgets-protections.md)
 - Fixed: [A decoder on a new disk sent an excluded column that had been renamed](new-disk-sends-a-renamed-column.md)
@@ -737,6 +746,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A SELECT from nested views overflowed the stack, and the replica aborted](nested-views-overflow-the-stack.md)
 - Fixed: [Two new fields made an upgraded decoder copy all tables](new-overrides-break-format-8s-patches.md)
 - Fixed: [A leader whose disk is out of inodes halts](no-inodes-halts-the-leader.md)
+- Fixed: [A decoder or replica without a folder of its stream halted at every start](node-without-a-folder-of-its-stream-halts.md)
 - Fixed: [With `standard_conforming_strings = off` on the source, the decoder never connects again](nonstandard-strings-stop-the-decoder.md)
 - Fixed: [A lone decoder's old disk, with a restart of the source or a lost slot, made every replica fill itself again](old-decoder-disk-and-a-restart-wipe-replicas.md)
 - Fixed: [A lone decoder on an old disk, beside an open job, made every replica fill itself again](old-decoder-disk-beside-an-open-job-wipes-replicas.md)
