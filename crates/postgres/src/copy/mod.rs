@@ -218,6 +218,16 @@ async fn copy(work: &Arc<Work>, reader: &mut Reader<'_>, targets: Vec<Target>, r
     let (owners, mut measured, mut measure) = (reader.owners(&targets).await?, Vec::new(), Measure::default());
     for mut target in targets {
         target.owner = owners.get(&target.schema.oid).cloned();
+        let is_first_piece = work.site.session.is_some() && matches!(target.extent, Extent::Table | Extent::Measure);
+        if is_first_piece && reader.begun.may_have_other_scans {
+            target.is_only_planned = true;
+            let checked = reader.check_plan(&target).await?;
+            target.is_only_planned = false;
+            if let Err(failure) = checked {
+                work.fail(&target, failure).await;
+                continue;
+            }
+        }
         let pages = match &target.extent {
             _ if target.is_only_planned => reader.check_plan(&target).await?.map(|()| 0..0),
             Extent::Pages(pages) => Ok(pages.clone()),

@@ -3,6 +3,9 @@
 //! A copy reads a table's own pages. An extension that we do not know may answer a query from elsewhere, by a custom
 //! scan or from another relation, and `freshet verify` would then compare the same wrong rows twice. To read every row
 //! through the planner would keep the table locked throughout. Its plan shows as much, and takes no time.
+//!
+//! A table is set aside as its copy begins if the plan reads another relation. A custom scan alone fails only
+//! `freshet verify`, since some merely read the table's own pages faster, or a cache of them.
 
 use freshet_translate::schema::{Obstacle, TableSchema};
 use postgres_protocol::escape::escape_literal;
@@ -14,8 +17,10 @@ pub(super) const COUNT: &str = "SELECT current_setting('freshet.other_scans')";
 
 const OTHER_SCANS: &str = r#"strict $.** ? (@."Node Type" == "Custom Scan" || @."Node Type" == "Foreign Scan" || @."Relation Name" != $table)"#;
 
+const OTHER_RELATIONS: &str = r#"strict $.** ? (@."Node Type" == "Foreign Scan" || @."Relation Name" != $table)"#;
+
 /// A statement that plans a query of the table, which must be locked.
-pub(super) fn block(table: &TableSchema) -> String {
+pub(super) fn block(table: &TableSchema, allows_custom_scans: bool) -> String {
     let (name, oid) = (sql_name(table), table.oid);
     // Extensions may leave a query with ONLY alone. But a child that is newer than the snapshot must not be planned,
     // since nobody has looked at its code. The lock shows whether there is one.
@@ -26,7 +31,8 @@ pub(super) fn block(table: &TableSchema) -> String {
         ),
         (_, is_alone) => format!("is_alone := {is_alone}"),
     };
-    let [name, table, path] = [&*name, &table.table, OTHER_SCANS].map(escape_literal);
+    let path = if allows_custom_scans { OTHER_RELATIONS } else { OTHER_SCANS };
+    let [name, table, path] = [&*name, &table.table, path].map(escape_literal);
     let body = format!(
         "DECLARE is_alone bool; plan jsonb;
          BEGIN

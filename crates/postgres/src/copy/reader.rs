@@ -94,6 +94,8 @@ pub(super) struct Begun {
     /// The snapshot sees the end of every transaction before the one, and of none from the other on.
     pub oldest_xid: u64,
     next_xid: u64,
+    /// The database has an extension, and the language in which [plans are checked](other_scans).
+    pub may_have_other_scans: bool,
 }
 
 /// What one query has returned.
@@ -199,7 +201,7 @@ impl<'a> Reader<'a> {
 
     /// Fails if the planner has [other scans](other_scans) for the table.
     pub async fn check_plan(&mut self, target: &Target) -> Result<Result<(), Failure>> {
-        let block = other_scans::block(&target.schema);
+        let block = other_scans::block(&target.schema, self.work.site.session.is_some());
         loop {
             match self.ask_until_heard(target, ("", &block)).await? {
                 Ok(Answer { count: Some(0), .. }) => return Ok(Ok(())),
@@ -467,7 +469,10 @@ async fn begin(sql: &mut Connection, work: &Work) -> Result<Begun> {
          SET idle_in_transaction_session_timeout = 0;
          SAVEPOINT unlocked;
          SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int,
-             pg_snapshot_xmin(now)::text::int8, pg_snapshot_xmax(now)::text::int8) FROM pg_current_snapshot() AS now",
+             pg_snapshot_xmin(now)::text::int8, pg_snapshot_xmax(now)::text::int8,
+             EXISTS (SELECT FROM pg_extension WHERE extname <> 'plpgsql') AND EXISTS (
+                 SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege('public', oid, 'USAGE'))
+         ) FROM pg_current_snapshot() AS now",
         guard::NO_VIEWS
     );
     sql.ask(&start).await

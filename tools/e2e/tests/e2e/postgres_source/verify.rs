@@ -176,3 +176,20 @@ async fn a_table_whose_rows_an_unknown_extension_keeps_is_not_found_to_agree() {
     assert_eq!((agree, skipped), (false, vec!["orders"]), "{report}");
     assert_mentions(&report, &["other than its own pages"]);
 }
+
+/// The hook has no extension of its own, so any other stands for that.
+#[tokio::test]
+async fn it_is_set_aside_if_the_extension_keeps_its_rows_as_its_copy_begins() {
+    let postgres = Postgres::start_with_headers(&["wal_level=logical"]).await;
+    let library = postgres.build_library(PLANNER_HOOK);
+    let schema = format!(
+        "{ORDERS} CREATE TABLE archive (LIKE orders INCLUDING ALL); INSERT INTO archive VALUES (1); CREATE EXTENSION citext;
+         ALTER DATABASE postgres SET session_preload_libraries = '{}'",
+        library.display()
+    );
+    sql(&postgres.connect().await, &schema).await;
+    let trio = follow(postgres, &[]).await;
+    trio.assert_returns("archive").await;
+    let refusal = trio.catch_up(&trio.replica).await.simple_query("SELECT id FROM orders").await.unwrap_err();
+    assert_mentions(&format!("{refusal:?}"), &["other than its own pages"]);
+}

@@ -92,7 +92,10 @@ async fn with_endless_patience_commits_wait_for_an_old_primary_that_has_answered
 #[tokio::test]
 async fn a_dropped_connection_does_not_give_up_a_cascaded_standby() {
     let (primary, mut near) = servers(&[]).await;
-    let far = near.standby().await;
+    let mut far = near.standby().await;
+    for setting in ["sync_replication_slots=off", "primary_slot_name="] {
+        far.restart_with(setting).await;
+    }
     let trio = follow(with_patience(flags_for(&[&primary, &near, &far], ""), "1h"), primary).await;
     until_awaited(&trio, &far.address).await;
     let on_far = far.connect().await;
