@@ -16,6 +16,7 @@ use super::choices::Choices;
 use super::copies::{Filling, RangedCopy};
 use super::key_orders::KeyOrder;
 use super::lineage::Lineage;
+use super::migrations::{LogicalSender, Migrations};
 use super::pgoutput::Oid;
 use super::protections::{KeptOff, Protections, kept_off_among};
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
@@ -127,6 +128,8 @@ pub struct Replicated {
     /// then name no old key, and so must not be streamed.
     #[serde(default)]
     pub copy_awaits_all_writers: bool,
+    #[serde(default)]
+    pub migrations: Option<Box<Migrations>>,
 }
 
 /// What the replicas hold of a table.
@@ -169,6 +172,11 @@ impl Catalog {
 
     pub fn is_before_first_copy(&self) -> bool {
         self.lineage.is_none() && self.tables.is_empty()
+    }
+
+    /// Those of every table that has had any.
+    pub(crate) fn migrations(&self) -> impl Iterator<Item = &Migrations> {
+        self.tables.values().filter_map(|table| table.migrations.as_deref())
     }
 
     pub fn protections(&self) -> Protections {
@@ -222,6 +230,7 @@ impl Replicated {
             miscounted_key_file: None,
             distrusted_key_file: None,
             copy_awaits_all_writers: false,
+            migrations: None,
         }
     }
 
@@ -239,6 +248,11 @@ impl Replicated {
     /// Whether it lacks its rows because it is not published.
     pub(super) fn is_unpublished(&self) -> bool {
         self.schema.file.is_some() && self.schema.memberships.is_empty()
+    }
+
+    /// Whether this sender may leave out or misprint its rows.
+    pub(super) fn is_unsafe_with(&self, sender: &LogicalSender) -> bool {
+        self.schema.file.is_some() && sender.may_be_stale_for(&self.schema, self.migrations.as_deref())
     }
 
     /// Whether a clone would take less memory.

@@ -20,13 +20,25 @@ use crate::catalog_change::{Object, Place, RowsAfter};
 use crate::pgoutput::Oid;
 use crate::schema::TableSchema;
 
-/// Why a rewrite may have been `CLUSTER`.
+/// Why the source may have lost rows of a table, and sent no delete.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Sign {
     /// Only that an index has gone. Loaders drop those around a `TRUNCATE`, which a polled catalog
     /// shows as a rewrite too. So the count is called off if the stream brings one.
     LostIndex,
+    /// Any other sign that a rewrite was `CLUSTER`.
     Other,
+    /// It may have had [no replica identity](crate::polling::doubts) for a while.
+    Identity,
+}
+
+impl Sign {
+    pub(crate) fn reason(self) -> &'static str {
+        match self {
+            Sign::LostIndex | Sign::Other => "CLUSTER may have rewritten it",
+            Sign::Identity => "it has been altered, and this minor release of PostgreSQL may then lose MERGE's deletes",
+        }
+    }
 }
 
 /// The tables that must be counted once a change of these `objects` has been applied to the `known` ones.

@@ -23,7 +23,8 @@ pub enum Message<'a> {
     /// With the start of its commit record.
     Begin(SourceXid, Lsn),
     Commit(CommitRecord),
-    StreamStart(SourceXid),
+    /// With the place in the source's WAL of the block's first change, which may be given as zero.
+    StreamStart(SourceXid, Lsn),
     StreamStop,
     StreamCommit(SourceXid, CommitRecord),
     /// Of the whole transaction only if the two ids are equal.
@@ -130,7 +131,7 @@ impl Parser {
             b'C' => Message::Commit(reader.commit(sent_at, self.has_origin)?),
             b'S' => {
                 self.is_in_stream = true;
-                Message::StreamStart(reader.u32()?)
+                Message::StreamStart(reader.u32()?, lsn)
             }
             b'E' => {
                 self.is_in_stream = false;

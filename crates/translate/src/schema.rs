@@ -20,6 +20,17 @@ pub const MISSING_BYTES_MAX: usize = 8 << 10;
 /// How the name of the [part](Attribute::type_parts) for `money` begins.
 pub(super) const MONEY_PART: &str = "money in ";
 
+/// How the [ways of membership](TableSchema::memberships) begin. They are stored, so their form must not change:
+/// `table LISTING LINK… of VERSION`, `schema LISTING MOVED_BY LINK… of VERSION` and `all tables of VERSION`.
+pub(super) const LISTING: &str = "table ";
+pub(super) const SCHEMA_LISTING: &str = "schema ";
+pub(super) const ALL_TABLES: &str = "all tables";
+
+/// Whether a way of membership goes through no link to a parent.
+fn is_own(way: &str) -> bool {
+    way.split(' ').count() == if way.starts_with(SCHEMA_LISTING) { 5 } else { 4 }
+}
+
 /// In a name, a byte that is no character stands as the character that is so far past this one, in an area for private use.
 pub const MARKS: u32 = 0x10ff00;
 
@@ -53,7 +64,7 @@ pub struct TableSchema {
     pub children: Vec<(Oid, SourceXid)>,
     /// Each way in which the publication includes it. One that is in two schemas held all the time between them.
     pub memberships: Vec<String>,
-    /// The publication names it, which keeps it from being made unlogged.
+    /// The publication names the table itself.
     pub is_listed: bool,
     /// The user may add it to a publication.
     pub is_owned: bool,
@@ -278,6 +289,28 @@ impl TableSchema {
 
     pub fn stays_published_until(&self, later: &TableSchema) -> bool {
         self.memberships.iter().any(|membership| later.memberships.contains(membership))
+    }
+
+    /// Whether one listing of the table itself has lasted until a later schema. Only that keeps it from being
+    /// made unlogged, and from being filtered.
+    pub fn keeps_listing_until(&self, later: &TableSchema) -> bool {
+        let is_own_listing = |way: &&String| way.starts_with(LISTING) && is_own(way);
+        self.memberships.iter().filter(is_own_listing).any(|way| later.memberships.contains(way))
+    }
+
+    /// Whether the publication would include it if it were no partition.
+    pub fn is_published_by_itself(&self) -> bool {
+        self.memberships.iter().any(|way| is_own(way))
+    }
+
+    /// Whether the publication lists it or an ancestor.
+    pub fn is_published_by_a_listing(&self) -> bool {
+        self.memberships.iter().any(|way| way.starts_with(LISTING))
+    }
+
+    /// Whether a publication of all tables includes it.
+    pub fn is_among_all_tables(&self) -> bool {
+        self.memberships.iter().any(|way| way.starts_with(ALL_TABLES))
     }
 
     /// Whether the stream carries its changes, so that a copy of it would stay right.

@@ -34,6 +34,7 @@ use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Pla
 use super::changing_rights::ChangingRights;
 use super::clustering::{self, Sign};
 use super::copies::{Counts, Filling, Lack, RangedCopy};
+use super::migrations::LogicalSender;
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::{ColumnNumber, FileId, MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::Sequencer;
@@ -50,6 +51,10 @@ pub struct Tables {
     /// Those that have one snapshot.
     copies: FxHashMap<Oid, TableCopy>,
     pub counts: Counts,
+    /// With `pgoutput`, the one that this session reads.
+    pub sender: LogicalSender,
+    /// False if no table [awaits a new one](Tables::awaits_sender).
+    pub may_await_sender: bool,
     /// Why this session has begun each [recount](clustering).
     recounts: FxHashMap<Oid, Sign>,
     /// The files that this session has seen created, and into which no commit has put a row, with their tables' ids.
@@ -63,7 +68,7 @@ pub struct Tables {
     /// The unfit tables that nobody has written since their last copy began, which would fail again.
     unwritten: FxHashSet<Oid>,
     /// New partitions that were published through their parent as they were attached, so that no open writer has gone unsent.
-    published_from_birth: FxHashSet<Oid>,
+    pub(super) published_from_birth: FxHashSet<Oid>,
     /// The tables in transition, by their [replaced indexes](replaced_index). `None` until it is next needed.
     replaced_indexes: Option<FxHashMap<Oid, Oid>>,
     /// No transition ends before this place in the source's WAL.
@@ -90,6 +95,8 @@ impl Default for Tables {
         Tables {
             copies,
             counts: Counts::default(),
+            sender: LogicalSender::default(),
+            may_await_sender: false,
             recounts: FxHashMap::default(),
             empty_files: FxHashMap::default(),
             keyed_under_lock: FxHashSet::default(),
@@ -132,17 +139,17 @@ impl Tables {
     }
 
     /// Keeps readers from a table that [may have lost rows](clustering) until the source has counted it.
-    fn recount(&mut self, log: &mut Sequencer, oid: Oid, sign: Sign) {
+    pub(super) fn recount(&mut self, log: &mut Sequencer, oid: Oid, sign: Sign) {
         let table = table_mut(log, oid);
         let has_rows = table.rows == Rows::Current || table.is_being_recounted();
         if has_rows && !table.schema.key.is_empty() {
-            table.rows = Rows::Stale("CLUSTER may have rewritten it, so its rows must be counted".into());
+            table.rows = Rows::Stale(format!("{}, so its rows must be counted", sign.reason()));
             table.filling = Some(Filling::InRanges(RangedCopy::recount().into()));
             self.recounts.insert(oid, sign);
             self.counts.end(oid);
             self.has_news = true;
         } else if has_rows || table.filling.is_some() {
-            self.recopy(log, oid, "CLUSTER may have rewritten it".into());
+            self.recopy(log, oid, sign.reason().into());
         }
     }
 
@@ -150,8 +157,9 @@ impl Tables {
     pub(super) fn truncate_recounted(&mut self, log: &mut Sequencer, oid: Oid, id: TableId) {
         let table = table_mut(log, oid);
         table.id = id;
-        if self.recounts.remove(&oid) != Some(Sign::LostIndex) {
-            return self.recount(log, oid, Sign::Other);
+        let sign = self.recounts.remove(&oid).unwrap_or(Sign::Other);
+        if sign != Sign::LostIndex {
+            return self.recount(log, oid, sign);
         }
         (table.rows, table.filling) = (Rows::Current, None);
         self.counts.end(oid);
@@ -556,6 +564,12 @@ impl Tables {
             && table.ranged_copy().is_none()
             && table.schema.can_stream()
             && (table.transition.is_none() || self.is_published_from_birth(oid) && log.has_free_name(table))
+            && !self.awaits_sender(table)
+    }
+
+    /// Whether no copy of the table would stay right until the source's sender [has been replaced](crate::polling::doubts).
+    pub fn awaits_sender(&self, table: &Replicated) -> bool {
+        table.is_unsafe_with(&self.sender)
     }
 
     /// If so, its copy need not wait for any writer whose rows the stream has yet to bring.
@@ -648,10 +662,12 @@ impl Tables {
         self.counts.end(oid);
         self.unwritten.remove(&oid);
         self.unfit_for_ranges.remove(&oid);
-        let table = table_mut(log, oid);
+        let (passed, table) = (log.source_position().passed, table_mut(log, oid));
         let is_recount = table.is_being_recounted();
         assert!(table.filling.take().is_some(), "only a copy that is under way is finished");
         (table.rows, table.copy_awaits_all_writers) = (Rows::Current, false);
+        // The copy has waited for those who were writing the table when it was published.
+        table.migrations.iter_mut().for_each(|migrations| migrations.note_ended(passed, passed, false));
         if is_recount {
             self.recounts.remove(&oid);
             return info!("the source has counted table {}", table.schema.name());

@@ -16,8 +16,9 @@ use crate::connection::{Connection, array, from_json, in_time};
 #[derive(Debug, Deserialize)]
 pub(crate) struct Writers {
     holders: Vec<Holder>,
-    /// A standby does not see its primary's locks, so there all transactions count that come before this one.
-    on_standby: Option<u64>,
+    /// All transactions count that come before the `next`. So it is on a standby, which does not see its primary's locks.
+    pub awaits_all: bool,
+    next: u64,
     /// The oldest transaction that is running. A prepared one outlasts a standby's promotion.
     oldest: u64,
     /// The table's size with its long values, or while it is locked, what its statistics say.
@@ -54,9 +55,8 @@ impl Writers {
              )
              SELECT coalesce(json_object_agg(oid, json_build_object(
                  'holders', ARRAY(SELECT holder FROM held WHERE relation = oid),
-                 'on_standby', CASE WHEN pg_is_in_recovery() THEN
-                     pg_snapshot_xmax(now)::text::int8 + age(pg_snapshot_xmax(now)::xid)
-                 END,
+                 'awaits_all', pg_is_in_recovery(),
+                 'next', pg_snapshot_xmax(now)::text::int8 + age(pg_snapshot_xmax(now)::xid),
                  'oldest', pg_snapshot_xmin(now)::text::int8,
                  'bytes', coalesce(
                      CASE WHEN NOT ARRAY[oid, reltoastrelid] && ARRAY(SELECT relation FROM locks WHERE mode <> 'RowExclusiveLock')
@@ -86,7 +86,7 @@ impl Writers {
     }
 
     pub fn have_ended(&self, now: &Writers) -> bool {
-        let has_passed = self.on_standby.is_none_or(|next| now.oldest >= next);
+        let has_passed = !self.awaits_all || now.oldest >= self.next;
         has_passed && self.first_remaining(now).is_none()
     }
 
@@ -114,7 +114,7 @@ mod tests {
     #[test]
     fn a_writer_is_still_awaited_if_preparing_has_changed_its_id() {
         let holder = |id: &str| Holder { virtual_id: id.into(), process: None, xids: Vec::new() };
-        let held_by = |id: &str| Writers { holders: vec![holder(id)], on_standby: None, oldest: 0, bytes: 0 };
+        let held_by = |id: &str| Writers { holders: vec![holder(id)], awaits_all: false, next: 0, oldest: 0, bytes: 0 };
         let have_ended = ["3/7", "-1/740", "4/2"].map(|later| held_by("3/7").have_ended(&held_by(later)));
         assert_eq!(have_ended, [false, false, true]);
     }

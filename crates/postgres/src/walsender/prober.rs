@@ -59,6 +59,8 @@ pub(crate) struct Probe {
 pub(crate) struct SlotStatus {
     /// The WAL that it holds there.
     pub retained_bytes: AtomicU64,
+    /// Its `restart_lsn`, or an earlier place.
+    pub restart: AtomicU64,
     /// The server's `max_slot_wal_keep_size`. Zero if that is not set, or not known yet.
     servers_cap_bytes: AtomicU64,
     /// It is confirmed no further, so that a second node can go on from it.
@@ -283,10 +285,12 @@ impl Prober<'_> {
         if is_named && self.holder.is_some() {
             return Err(Interruption::Reconnect("its synchronous_standby_names now includes Freshet".into()));
         }
+        let flushed: Lsn = flushed.parse()?;
+        self.slot.restart.store(retained.map_or(0, |bytes| flushed.0 - bytes), Relaxed);
         self.slot.held_at.send_replace(is_held.then_some(instant));
         let lsn = wal::end_of_last_record(inserted.parse()?, self.segment_bytes);
         let probe = Probe { lsn, snapshot, instant, time };
-        Ok(Probed { probe, flushed: flushed.parse()?, retained: retained.unwrap_or(0) })
+        Ok(Probed { probe, flushed, retained: retained.unwrap_or(0) })
     }
 }
 

@@ -11,7 +11,7 @@ use super::{Judge, Judging};
 use crate::choices::ColumnName;
 use crate::pgoutput::Oid;
 use crate::protections::{Marks, tenure_mark};
-use crate::schema::ColumnNumber;
+use crate::schema::{ALL_TABLES, ColumnNumber, LISTING, SCHEMA_LISTING};
 use crate::system_catalog::View;
 use crate::system_catalog::rows::{
     PgAttribute, PgClass, PgInherits, PgNamespace, PgPublicationNamespace, PgPublicationRel, PgType,
@@ -41,7 +41,8 @@ pub(super) struct Candidate {
 /// How the publication includes a table.
 #[derive(Default)]
 pub(super) struct Membership {
-    /// Each names the catalog rows that it rests on, and so never comes back once it has ended.
+    /// Each names the catalog rows that it rests on, and so never comes back once one of those has gone. A listing that
+    /// comes and goes may yet [override](crate::Circumstances::may_be_overridden) it.
     pub ways: Vec<String>,
     /// The publication names the table itself.
     pub is_listed: bool,
@@ -213,7 +214,7 @@ impl Judging<'_> {
             for listing in view.of::<PgPublicationRel>(class.oid).iter().filter(|it| it.prpubid == publication.oid) {
                 is_named = true;
                 if !listing.prexcept {
-                    membership.ways.push(format!("table {}{links}", listing.oid));
+                    membership.ways.push(format!("{LISTING}{}{links}", listing.oid));
                     membership.is_listed |= links.is_empty();
                     membership.is_filtered |= listing.prqual.0 || listing.prattrs.0;
                 }
@@ -222,13 +223,13 @@ impl Judging<'_> {
             for listing in schemas.iter().filter(|it| it.pnpubid == publication.oid) {
                 // Moving a table to another schema writes the row of its type.
                 let moved_by = view.get::<PgType>(class.reltype).unwrap_or_default().xmin;
-                membership.ways.push(format!("schema {} {moved_by}{links}", listing.oid));
+                membership.ways.push(format!("{SCHEMA_LISTING}{} {moved_by}{links}", listing.oid));
             }
             let link = class.relispartition.then(|| self.parents(class.oid).next()).flatten();
             links.extend(link.iter().map(|link| format!(" {}", link.xmin)));
             next = link.and_then(|link| view.get(link.inhparent));
         }
-        membership.ways.extend((publication.puballtables && !is_named).then(|| "all tables".into()));
+        membership.ways.extend((publication.puballtables && !is_named).then(|| ALL_TABLES.into()));
         membership.ways.sort();
         membership.ways.iter_mut().for_each(|way| *way += &format!(" of {}", publication.xmin));
         membership

@@ -2,13 +2,14 @@
 //!
 //! A reading shows what has changed, but neither where nor how. All that must be inferred for
 //! that reason is here: between which commits a change lies ([`readings`]), whether a table's rows
-//! have survived it ([`proof`]), and at which commits the catalog is not known at all ([`stretches`]).
+//! have survived it ([`proof`]), whether the sender has kept up with it ([`doubts`]), and at which commits the catalog is not known at all ([`stretches`]).
 
+pub mod doubts;
 pub mod proof;
 pub mod readings;
 pub mod stretches;
 
-use readings::{Moment, Readings, SchemaChange};
+use readings::{Circumstances, Moment, Readings, SchemaChange};
 
 use crate::catalog_change::{CatalogChange, Object, Place, RowsAfter};
 use crate::pgoutput::Oid;
@@ -57,23 +58,25 @@ impl Readings {
 }
 
 fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
-    let SchemaChange { since, until, landmark, schemas, overrides, rights, access_paths, is_of_paths_alone } = change;
+    let SchemaChange { since, until, landmark, schemas, overrides, rights, access_paths, is_of_paths_alone, circumstances } = change;
+    let migrations = doubts::compare(log, &tables.sender, &schemas, &circumstances);
     let place = Place::Between { after_reading: since.number, until, landmark };
     let mut objects = Vec::from_iter(access_paths.into_iter().map(|(oid, paths)| Object::AccessPaths(oid, paths)));
     objects.extend(overrides.map(|change| Object::Overrides(Box::new(change))));
     objects.extend((!rights.is_empty()).then(|| Object::Rights(Box::new(rights))));
     objects.extend(schemas.into_iter().map(|(oid, schema)| match schema {
         Some(schema) => {
-            Object::Table { rows: judge_rows(log, tables, &schema, since.number), schema: Box::new(schema) }
+            Object::Table { rows: judge_rows(log, tables, &schema, since.number, &circumstances), schema: Box::new(schema) }
         }
         None => Object::DroppedTable(oid),
     }));
     objects.extend((!is_of_paths_alone).then_some(Object::Unnamed));
     tables.apply(log, CatalogChange { place, objects });
+    doubts::note(log, tables, migrations, circumstances.began_after, until);
 }
 
 /// Whether the rows that replicas have of a table, or are being sent by a copy, are right for its next schema.
-fn judge_rows(log: &Sequencer, tables: &Tables, next: &TableSchema, after_reading: u64) -> RowsAfter {
+fn judge_rows(log: &Sequencer, tables: &Tables, next: &TableSchema, after_reading: u64, beside: &Circumstances) -> RowsAfter {
     let Some(table) = log.catalog().tables.get(&next.oid) else { return RowsAfter::Unknown("it is new".into()) };
     // Only the clones' columns are unpacked, since a change may be of every table.
     let (before, after) = (table.schema.clone(), next.clone());
@@ -86,6 +89,8 @@ fn judge_rows(log: &Sequencer, tables: &Tables, next: &TableSchema, after_readin
         RowsAfter::Unknown("it was altered just as the last copy began".into())
     } else if may_span_copy && proof::may_have_swapped_labels(&before, &after) {
         RowsAfter::Unknown("labels of an enum may have swapped their names during the last copy".into())
+    } else if !doubts::is_membership_unbroken(&before, &after, beside) {
+        RowsAfter::Unknown("some of its changes may not have been published".into())
     } else {
         proof::doubt(&before, &after).map_or(RowsAfter::Kept, RowsAfter::Unknown)
     }

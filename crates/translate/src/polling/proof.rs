@@ -24,7 +24,7 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
         || before.is_keyed_by_place() != after.is_keyed_by_place()
     {
         "its key has changed"
-    } else if is_rewritten && !(before.is_listed && after.is_listed) {
+    } else if is_rewritten && !before.keeps_listing_until(after) {
         // SET UNLOGGED and SET LOGGED around a load leave the same trace as VACUUM FULL.
         "it has been rewritten, and may have been unlogged meanwhile"
     } else if before.key_oid != after.key_oid && before.logs_whole_rows {

@@ -3,7 +3,7 @@
 //! The catalog can be read only as it is now, and the stream is always behind. So each reading is kept with the
 //! moment at which it was taken. When two readings differ, the DDL lies somewhere between their moments.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -56,6 +56,18 @@ pub struct SchemaChange {
     pub access_paths: BTreeMap<Oid, Arc<AccessPaths>>,
     /// Nothing but `access_paths` has changed, so no query need wait.
     pub is_of_paths_alone: bool,
+    pub circumstances: Circumstances,
+}
+
+/// What the schemas of a change do not say, and [the doubts](super::doubts) about `pgoutput` rest on.
+#[derive(Default)]
+pub struct Circumstances {
+    /// No transaction that had a part in it began before this place in the source's WAL.
+    pub began_after: Lsn,
+    /// Those of its tables whose row type some column holds.
+    pub held_row_types: BTreeSet<Oid>,
+    /// Those for which, or for whose ancestor, a listing may have come and gone.
+    pub may_be_overridden: BTreeSet<Oid>,
 }
 
 /// A part of the source's WAL, between two readings, in which the catalog may have been unlike either.
@@ -151,6 +163,10 @@ impl Readings {
                 last.rights.extend(change.rights);
                 last.access_paths.extend(change.access_paths);
                 last.is_of_paths_alone &= change.is_of_paths_alone;
+                let (merged, later) = (&mut last.circumstances, change.circumstances);
+                merged.began_after = merged.began_after.min(later.began_after);
+                merged.held_row_types.extend(later.held_row_types);
+                merged.may_be_overridden.extend(later.may_be_overridden);
                 if let Some(mut later) = change.overrides {
                     last.overrides.take().into_iter().for_each(|earlier| later.seen.extend(earlier.seen));
                     last.overrides = Some(later);

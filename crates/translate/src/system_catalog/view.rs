@@ -89,6 +89,11 @@ impl View<'_> {
         self.mentioners(FLAGGED).map(|column: PgAttribute| column.attrelid).collect()
     }
 
+    /// Whether any column has this relation's row type, at any depth within its own.
+    pub fn is_row_type_held(self, relation: Oid) -> bool {
+        self.get::<PgClass>(relation).is_some_and(|class| !self.columns_holding([class.reltype].into()).is_empty())
+    }
+
     /// The columns that have one of these types, at any depth within their own.
     pub(super) fn columns_holding(self, mut types: BTreeSet<Oid>) -> Vec<PgAttribute> {
         let mut found = Vec::new();

@@ -610,7 +610,7 @@ fn check_pages(record: &Record, file: File, readers: &mut RowReaders, translator
 
 /// Hands the translator what an open transaction has buffered. Returns false if the frame has filled first.
 fn stream(xid: SourceXid, open: &mut Open, readers: &mut RowReaders, translator: &mut Translator) -> Result<bool> {
-    translator.take(&Message::StreamStart(xid))?;
+    translator.take(&Message::StreamStart(xid, Lsn::ZERO))?;
     let is_done = readers.translate(open, translator)?;
     translator.take(&Message::StreamStop).map(|_| is_done)
 }

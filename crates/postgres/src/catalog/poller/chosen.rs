@@ -85,6 +85,12 @@ impl ChosenTables {
         });
     }
 
+    /// Has these tables count as changed, though their schemas may be the same.
+    pub fn deliver_again(&mut self, tables: &BTreeSet<Oid>) {
+        let schemas = self.schemas.borrow();
+        self.undelivered.extend(tables.iter().filter_map(|&oid| Some((oid, Some(schemas.get(&oid)?.clone())))));
+    }
+
     fn note_paths(&mut self, oid: Oid, paths: AccessPaths) {
         let is_empty = paths == AccessPaths::default();
         if self.paths.get(&oid).map_or(is_empty, |known| **known == paths) {

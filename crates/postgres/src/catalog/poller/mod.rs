@@ -14,9 +14,11 @@
 //! The signs of what came and went are counted in the poller's own session on the source. So on a new connection it
 //! assumes the worst of all the time since its last delivered reading, as it does at its start.
 
+mod births;
 mod buckets;
 mod chosen;
 pub(crate) mod parents;
+mod past_listings;
 mod row_watch;
 pub(crate) mod stirrings;
 
@@ -32,7 +34,7 @@ use freshet_translate::protections::{KeptOff, kept_off_among};
 use freshet_translate::system_catalog::SystemTable;
 use freshet_translate::system_catalog::rows::PgClass;
 use freshet_translate::{
-    Catalog, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
+    Catalog, Circumstances, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
 };
 use freshet_types::Lsn;
 use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
@@ -52,8 +54,10 @@ use crate::history::timeline::TimelineWatch;
 use crate::history::{landmark, replay};
 use crate::walsender::standby_receipts::StandbyReceipts;
 use crate::{Interruption, Result, Source, catalog, publication};
+use births::{Births, Xids};
 use chosen::ChosenTables;
 use parents::{ParentWatch, ParsedAt};
+use past_listings::PastListings;
 use row_watch::{Changes, Look, RowWatch};
 use stirrings::Stirrings;
 
@@ -137,6 +141,8 @@ pub(crate) struct CatalogPoller<'a> {
     /// A table has lost a constraint since the last change was delivered.
     has_loosened: bool,
     parents: ParentWatch,
+    past_listings: PastListings,
+    births: Births,
     stirrings: Stirrings,
     large_objects: LargeObjects,
     timeline: TimelineWatch,
@@ -156,6 +162,7 @@ pub(crate) struct PollerConnection {
 /// The watches that have prepared statements on a connection.
 struct Watches {
     parents: ParentWatch,
+    past_listings: PastListings,
     stirrings: Stirrings,
     rows: RowWatch,
 }
@@ -180,7 +187,8 @@ impl Watches {
         );
         in_time(sql.execute(&prepare)).await?;
         Ok(Watches {
-            parents: ParentWatch::start(sql).await?,
+            parents: ParentWatch::start(sql, parents::PARENTS).await?,
+ past_listings: PastListings::start(sql, source).await?,
             stirrings: Stirrings::start(sql).await?,
             rows: RowWatch::start(sql).await?,
         })
@@ -191,7 +199,7 @@ impl<'a> CatalogPoller<'a> {
     /// Takes the first reading, which has all that differs from what the decoder knows.
     pub async fn start(
         source: &'a Source,
-        PollerConnection { mut sql, watches: Watches { parents, stirrings, rows } }: PollerConnection,
+        PollerConnection { mut sql, watches: Watches { parents, past_listings, stirrings, rows } }: PollerConnection,
         known: &Catalog,
         mailbox: &'a Mailbox,
     ) -> Result<CatalogPoller<'a>> {
@@ -216,6 +224,8 @@ impl<'a> CatalogPoller<'a> {
             undelivered_rights: RightsChange::default(),
             has_loosened: false,
             parents,
+            past_listings,
+            births: Births::default(),
             stirrings,
             large_objects: LargeObjects::polled(),
             timeline,
@@ -229,7 +239,7 @@ impl<'a> CatalogPoller<'a> {
 
     /// Prepares a new connection, and takes a reading that trusts nothing which the last one had watched.
     async fn read_first(&mut self) -> Result<()> {
-        Watches { parents: self.parents, stirrings: self.stirrings, rows: self.rows } =
+        Watches { parents: self.parents, past_listings: self.past_listings, stirrings: self.stirrings, rows: self.rows } =
             Watches::prepare(&mut self.sql, self.source, self.currency.as_deref()).await?;
         (self.judge, self.due_at) = (None, None);
         self.read_changes(Some(Sign::Clear)).await.map(drop)
@@ -305,7 +315,7 @@ impl<'a> CatalogPoller<'a> {
         let pause_min = if self.rows.buckets.is_empty() { PAUSE_MIN } else { PAUSE_MIN_WITH_BUCKETS };
         let mut pause = (began.elapsed() * PAUSE_FACTOR).clamp(pause_min, PAUSE_MAX);
         if self.rows.is_current(&look) && self.has_told_of_large_objects() {
-            self.deliver(Taken { flushed: flushed.parse()?, snapshot, after, sign }, None, probed).await?;
+            self.deliver(Taken { flushed: flushed.parse()?, snapshot, xids: look.xids(), after, sign }, None, probed).await?;
         } else if !self.read_changes(sign).await? {
             pause = pause.max((began.elapsed() * PAUSE_FACTOR).min(PAUSE_MAX_AFTER_SEARCH));
         }
@@ -348,7 +358,7 @@ impl<'a> CatalogPoller<'a> {
         sql.frees_locks = true;
         let (flushed, after, entries, look, searches, reset_at): (String, _, _, Look, _, _) =
             sql.ask_each(&format!("{opening}; {gate}")).await?;
-        let snapshot = look.snapshot();
+        let (snapshot, xids) = (look.snapshot(), look.xids());
         let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
         let mut sign = sign.max(counted).max(self.stirrings.note_search(searches));
         self.rows.buckets.note_gate(searches, reset_at);
@@ -378,7 +388,7 @@ impl<'a> CatalogPoller<'a> {
         }
         sign = sign.max(found.sign);
         let overrides = found.overrides.filter(|read| *read != self.overrides);
-        self.deliver(Taken { flushed: flushed.parse()?, snapshot, after, sign }, overrides, probed).await?;
+        self.deliver(Taken { flushed: flushed.parse()?, snapshot, xids, after, sign }, overrides, probed).await?;
         // The mirror has more than the stream does, such as comments.
         if found.sign.is_some() {
             self.mailbox.changed.notify_one();
@@ -432,20 +442,19 @@ impl<'a> CatalogPoller<'a> {
     /// A parent that may have had other children meanwhile counts as changed, even if its schema is the same.
     async fn deliver(
         &mut self,
-        Taken { flushed, snapshot, after: (after, segment_bytes, is_standby), sign }: Taken,
+        Taken { flushed, snapshot, xids, after: (after, segment_bytes, is_standby), sign }: Taken,
         overrides: Option<Overrides>,
         probed: ParsedAt,
     ) -> Result<()> {
+        let known = (self.rows.view(), self.tables.schemas.subscribe());
+        let may_be_overridden = self.past_listings.in_doubt(&mut self.sql, self.publication, known, sign.is_some()).await?;
+        self.tables.deliver_again(&may_be_overridden);
         let is_new = |read: &Overrides| *read != Overrides { may_lack_tables: false, ..self.overrides.clone() };
         let landmark = match !self.tables.undelivered.is_empty() || overrides.as_ref().is_some_and(is_new) {
             true => Some(landmark::leave(&mut self.sql).await?),
             false => None,
         };
-        for oid in self.parents.in_doubt(&mut self.sql, probed).await? {
-            self.tables
-                .undelivered
-                .extend(self.tables.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
-        }
+        self.tables.deliver_again(&self.parents.in_doubt(&mut self.sql, probed).await?);
         let after = wal::end_of_last_record(after.parse()?, segment_bytes);
         let timeline = self.timeline.through(flushed).await?;
         let shown_until = match is_standby && sign.is_some() {
@@ -472,6 +481,11 @@ impl<'a> CatalogPoller<'a> {
             let (since, access_paths) = (self.moment.clone(), std::mem::take(&mut self.tables.undelivered_paths));
             let rights = std::mem::take(&mut self.undelivered_rights);
             self.has_loosened = false;
+            let circumstances = Circumstances {
+                began_after: self.births.before_all_ended(&since.snapshot, &xids, is_standby),
+                held_row_types: schemas.keys().copied().filter(|&oid| self.rows.view().is_row_type_held(oid)).collect(),
+                may_be_overridden,
+            };
             change = Some(SchemaChange {
                 since,
                 until,
@@ -481,8 +495,10 @@ impl<'a> CatalogPoller<'a> {
                 rights,
                 access_paths,
                 is_of_paths_alone,
+                circumstances,
             });
         }
+        self.births.note(flushed, &xids);
         let sign = sign.max(change.as_ref().map(|_| if has_been_away { Sign::Clear } else { Sign::Faint }));
         let stretch = Stretch {
             sign: sign.unwrap_or(Sign::Faint),
@@ -531,6 +547,7 @@ struct Found {
 struct Taken {
     flushed: Lsn,
     snapshot: SourceSnapshot,
+    xids: Xids,
     after: WalAfter,
     /// That the catalog has not stood still since the last reading.
     sign: Option<Sign>,

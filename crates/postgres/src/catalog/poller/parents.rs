@@ -21,6 +21,8 @@ use freshet_translate::pgoutput::Oid;
 use crate::Result;
 use crate::connection::Connection;
 
+/// The name of the watch of parents.
+pub(crate) const PARENTS: &str = "parents";
 /// Answers with a [`ParsedAt`] for all parents together. It must run in a transaction that began after the snapshot.
 pub(crate) const PROBE: &str = "EXECUTE parents";
 
@@ -32,15 +34,17 @@ pub(crate) type ParsedAt = String;
 
 #[derive(Default)]
 pub(crate) struct ParentWatch {
+    /// Of the statement for all the tables. That for each begins with it.
+    name: &'static str,
     all: ParsedAt,
     each: BTreeMap<Oid, ParsedAt>,
     touched_at_last_reading: BTreeSet<Oid>,
 }
 
 impl ParentWatch {
-    pub async fn start(sql: &mut Connection) -> Result<ParentWatch> {
-        sql.execute(&prepare("parents", [])).await?;
-        Ok(ParentWatch::default())
+    pub async fn start(sql: &mut Connection, name: &'static str) -> Result<ParentWatch> {
+        sql.execute(&prepare(name, [])).await?;
+        Ok(ParentWatch { name, ..ParentWatch::default() })
     }
 
     /// Watches these tables from now on. A table's first child does leave a trace: it sets `relhassubclass`.
@@ -48,12 +52,13 @@ impl ParentWatch {
         if parents.iter().eq(self.each.keys()) {
             return Ok(());
         }
-        sql.execute(&format!("DEALLOCATE parents; {}", prepare("parents", parents.iter().copied()))).await?;
+        let name = self.name;
+        sql.execute(&format!("DEALLOCATE {name}; {}", prepare(name, parents.iter().copied()))).await?;
         let gone = self.each.extract_if(.., |oid, _| !parents.contains(oid));
-        let mut statements: Vec<_> = gone.map(|(oid, _)| format!("DEALLOCATE parent_{oid}")).collect();
+        let mut statements: Vec<_> = gone.map(|(oid, _)| format!("DEALLOCATE {name}_{oid}")).collect();
         for &oid in parents {
             self.each.entry(oid).or_insert_with(|| {
-                statements.push(prepare(&format!("parent_{oid}"), [oid]));
+                statements.push(prepare(&format!("{name}_{oid}"), [oid]));
                 ParsedAt::new()
             });
         }
@@ -63,13 +68,23 @@ impl ParentWatch {
         Ok(())
     }
 
+    /// As [`ParentWatch::in_doubt`], with a round trip of its own unless no table is watched.
+    pub async fn probe_if_any(&mut self, sql: &mut Connection) -> Result<BTreeSet<Oid>> {
+        if self.each.is_empty() {
+            self.touched_at_last_reading.clear();
+            return Ok(BTreeSet::new());
+        }
+        let probed = sql.ask(&format!("EXECUTE {}", self.name)).await?;
+        self.in_doubt(sql, probed).await
+    }
+
     /// Call this once for each reading, after its snapshot, with the answer to [`PROBE`].
     pub async fn in_doubt(&mut self, sql: &mut Connection, probed: ParsedAt) -> Result<BTreeSet<Oid>> {
         if probed == self.all {
             return Ok(take(&mut self.touched_at_last_reading));
         }
-        let each: String = self.each.keys().map(|oid| format!("; EXECUTE parent_{oid}")).collect();
-        let mut answers = sql.ask_each::<Vec<ParsedAt>>(&format!("{PROBE}{each}")).await?.into_iter();
+        let each: String = self.each.keys().map(|oid| format!("; EXECUTE {}_{oid}", self.name)).collect();
+        let mut answers = sql.ask_each::<Vec<ParsedAt>>(&format!("EXECUTE {}{each}", self.name)).await?.into_iter();
         self.all = answers.next().unwrap_or_default();
         let mut touched = BTreeSet::new();
         for ((&oid, known), parsed_at) in self.each.iter_mut().zip(answers) {

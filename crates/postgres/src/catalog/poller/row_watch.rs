@@ -11,6 +11,7 @@ use freshet_translate::system_catalog::rows::{PgClass, PgType};
 use freshet_translate::system_catalog::{SystemCatalog, SystemTable, Touched, View};
 use serde::Deserialize;
 
+use super::births::Xids;
 use super::buckets::{Buckets, LOCKED_XIDS};
 use crate::catalog::SNAPSHOT;
 use crate::catalog::fingerprint::{self, BY_INDEX, Digests, Fingerprint, Shared};
@@ -34,6 +35,10 @@ pub(super) struct Look {
 }
 
 impl Look {
+    pub fn xids(&self) -> Xids {
+        Xids { running: self.snapshot.running.clone(), oldest: self.oldest, next: self.next }
+    }
+
     /// The reading's snapshot, in which a transaction counts as running until it has sent word of its changes.
     pub fn snapshot(&self) -> SourceSnapshot {
         let (SourceSnapshot { next, running }, locked) = (&self.snapshot, self.locked.iter());

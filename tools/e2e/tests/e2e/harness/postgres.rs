@@ -57,6 +57,12 @@ impl Postgres {
         Postgres::start_from(found.unwrap_or_else(|| lacks(&format!("PostgreSQL {version}"))), settings).await
     }
 
+    /// The release of this major version that `make test` installs: 14.23, 17.6 or 19.0.
+    pub async fn start_release(version: u32, settings: &[&str]) -> Postgres {
+        let programs = fetched(&format!("postgres-{version}/bin"));
+        Postgres::start_from(programs.unwrap_or_else(|| lacks(&format!("PostgreSQL {version}"))), settings).await
+    }
+
     /// The first server that has this extension: the usual one, or else one that a package has installed.
     pub async fn start_with_extension(extension: &str, settings: &[&str]) -> Postgres {
         let packaged =

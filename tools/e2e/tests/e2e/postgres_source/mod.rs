@@ -93,6 +93,7 @@ mod slot;
 mod slots_out_of_reach;
 mod source_definitions;
 mod source_settings;
+mod stale_senders;
 mod standby_source;
 mod standbys;
 mod statements;

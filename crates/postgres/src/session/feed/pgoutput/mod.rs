@@ -11,24 +11,30 @@ use freshet_translate::{Question, Translator};
 use super::{Feed, Opening, Started};
 use crate::Result;
 use crate::session::Session;
+use crate::session::new_sender::{self, NewSender};
 use crate::session::sender_crashes::ServerRun;
 use crate::session::translation::Translation;
 use crate::walsender::xact_status;
 
-#[derive(Default)]
 struct PgoutputFeed {
     parser: Parser,
+    new_sender: NewSender,
 }
 
 pub(super) async fn start<'a>(mut opening: Opening<'_>, to: &mut Translation<'a>) -> Result<Started<'a>> {
     let (poller, currency) = opening.start_poller(to).await?;
     let (Opening { mut slot, confirmed, .. }, Session { source, status, .. }) = (opening, to.session);
     let giving_room = status.slot.sender_room.give(&mut slot.connection, source, slot.holder);
-    let ((), run) = tokio::try_join!(giving_room, ServerRun::find(&mut to.outlet.sql))?;
+    let sql = &mut to.outlet.sql;
+    let looking = async { Ok((ServerRun::find(sql).await?, new_sender::read_slot(sql, source).await?)) };
+    let ((), (run, (version, restart, _))) = tokio::try_join!(giving_room, looking)?;
     status.sender_crashes.admit(run, to.translator.log.source_position().passed)?;
-    let sender = slot.start(to.translator.resume_at(confirmed), status.sender_failures.allow_streaming()).await?;
+    let from = to.translator.resume_at(confirmed);
+    to.translator.tables.meet_sender(&mut to.translator.log, version, restart, from.max(confirmed));
+    let sender = slot.start(from, status.sender_failures.allow_streaming()).await?;
     let (reading_catalog, before_mirror) = (Box::pin(poller.run()), Box::pin(async {}));
-    Ok(Started { feed: Box::new(PgoutputFeed::default()), sender, currency, reading_catalog, before_mirror })
+    let feed = Box::new(PgoutputFeed { parser: Parser::default(), new_sender: NewSender::new() });
+    Ok(Started { feed, sender, currency, reading_catalog, before_mirror })
 }
 
 #[async_trait]
@@ -45,7 +51,11 @@ impl Feed for PgoutputFeed {
             }
             to.send_if_full().await?;
         }
-        Ok(())
+        let Session { source, status, .. } = to.session;
+        match self.new_sender.tend(&mut to.translator, (&mut to.outlet.sql, source), &status.slot, &status.sender_life).await {
+            Ok(()) => Ok(()),
+            Err(interruption) => to.outlet.send(&mut to.translator.log).await.and(Err(interruption)),
+        }
     }
 }
 

@@ -79,6 +79,7 @@ impl Poller {
         }
         schemas.iter().for_each(|(&oid, schema)| self.judge.remember(oid, schema.as_ref()));
         SchemaChange {
+            circumstances: Default::default(),
             since: self.moment.clone(),
             until: scene.end,
             landmark: None,

@@ -1,0 +1,282 @@
+//! When `pgoutput` may not have sent what the catalog says that it has.
+//!
+//! The sender decodes each transaction with the catalog of its time, through caches that all of them share. In these cases
+//! PostgreSQL 14 to 19 get that wrong, and leave out rows, columns or fields in silence. This is the one list of them.
+//!
+//! | | The sender | So |
+//! |---|---|---|
+//! | 1 | Meets a row of a savepoint that has aborted, and drops the snapshots that others' commits had queued for that job (`ReorderBufferResetTXN`) | At the job's commit, each table is copied that others migrated meanwhile |
+//! | 2 | Begins to read in the middle of a migration, and so has none of its invalidations for a transaction that was open across it (`SnapBuildDistributeSnapshotAndInval`) | The table awaits a new sender, and then a copy |
+//! | 3 | Is not told that a partition has become published by way of an ancestor (`rel_sync_cache_relation_cb`) | The same |
+//! | 4 | Prints a value of a table's row type between two blocks of a job that has altered that table, and keeps its old columns (`ReorderBufferProcessTXN`) | The table is copied at the job's commit |
+//! | 5 | Obeys a listing that came and went, which may have excepted the table, filtered it, or let it be unlogged | It is copied, unless one listing of its own has lasted |
+//! | 6 | Drops a delete that `MERGE` made with no replica identity, before 15.15, 16.11 and 17.7 | The table is counted after any sign that its identity changed |
+//!
+//! Invariant: a table has given up its rows before the first commit that may be wrong is appended. None of this costs
+//! anything without a migration.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_types::Lsn;
+
+use super::readings::Circumstances;
+use crate::clustering::Sign;
+use crate::migrations::{LogicalSender, Migrations, Unlocked};
+use crate::pgoutput::{Oid, SourceXid};
+use crate::schema::{Attribute, MONEY_PART, TableSchema};
+use crate::sequencer::Sequencer;
+use crate::tables::{Tables, table_mut};
+use crate::transaction::{TableEvent, Transaction};
+use crate::type_parts::composite_of_part;
+use crate::types::Kind;
+use crate::{Replicated, Rows};
+
+const STALE_SENDER: &str = "the source's sender may have missed its last migration, and must first be replaced";
+
+/// The releases whose `MERGE` does not ask for a replica identity, by `server_version_num`.
+const MERGE_NEEDS_NO_IDENTITY: [std::ops::Range<u32>; 3] = [150_000..150_015, 160_000..160_011, 170_000..170_007];
+/// From this release on, attaching a partition has the sender forget whether that is published.
+const HEEDS_ATTACHMENTS: u32 = 150_000;
+
+/// What one change of the catalog has done to a table, as far as the sender's caches go.
+pub(super) struct Migration {
+    oid: Oid,
+    membership: Membership,
+    /// The transaction that last wrote its row of `pg_class`, if it has another file.
+    rewritten_by: Option<SourceXid>,
+    /// Those that have added or altered its columns.
+    columns_altered_by: BTreeSet<SourceXid>,
+    altered_types: BTreeSet<Oid>,
+    is_row_type_held: bool,
+    may_have_lacked_identity: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Membership {
+    /// As before, whether or not it is published.
+    Kept,
+    /// Likewise, but it has got a listing of its own, of which every sender hears.
+    Listed,
+    /// It is new under a parent that has stayed published. The lock for that has kept its writers out.
+    Attached,
+    /// It has begun, or may have been broken off.
+    Begun,
+    /// It has begun only by way of an ancestor, with no word to the sender.
+    Untold,
+}
+
+/// Whether the table's rows have been sent all the while, given that it has kept some way of membership.
+pub(super) fn is_membership_unbroken(before: &TableSchema, after: &TableSchema, beside: &Circumstances) -> bool {
+    let is_from_wal = after.storage.is_some();
+    is_from_wal || before.keeps_listing_until(after) || !before.is_listed && !beside.may_be_overridden.contains(&after.oid)
+}
+
+/// Call this before the tables take these `schemas`, and [`note`] the outcome afterwards.
+pub(super) fn compare(
+    log: &Sequencer,
+    sender: &LogicalSender,
+    schemas: &BTreeMap<Oid, Option<TableSchema>>,
+    beside: &Circumstances,
+) -> Vec<Migration> {
+    if log.catalog().choices.reads_wal {
+        return Vec::new();
+    }
+    let known = |oid: &Oid| log.catalog().tables.get(oid).map(|table| &table.schema);
+    // A column that has held a row type may be gone by now.
+    let parts = schemas.keys().filter_map(known).flat_map(|schema| schema.columns.type_parts());
+    let held = BTreeSet::from_iter(parts.filter_map(|(name, _)| Some(composite_of_part(name)?.0)));
+    let heeds_attachments = sender.version >= HEEDS_ATTACHMENTS;
+    let attached = if heeds_attachments { below_published_parents(log, schemas) } else { BTreeSet::new() };
+
+    let migration = |after: &TableSchema| {
+        // Only the clones' columns are unpacked, since a change may be of every table.
+        let (before, after) = (known(&after.oid).cloned(), after.clone());
+        let is_unbroken = |it: &&TableSchema| it.stays_published_until(&after) && is_membership_unbroken(it, &after, beside);
+        let is_told = after.is_published_by_itself() || heeds_attachments && after.is_published_by_a_listing();
+        let membership = match before.as_ref().filter(is_unbroken) {
+            _ if after.memberships.is_empty() => Membership::Kept,
+            Some(before) if after.is_listed && !before.is_listed => Membership::Listed,
+            Some(_) => Membership::Kept,
+            None if before.is_none() && attached.contains(&after.oid) => Membership::Attached,
+            None if is_told || attached.contains(&after.oid) => Membership::Begun,
+            None => Membership::Untold,
+        };
+        let before = before.as_ref().unwrap_or(&after);
+        let is_altered = |new: &&Attribute| before.column(new.number).is_none_or(|old| old.altered_by != new.altered_by);
+        let identity = |it: &TableSchema| (it.altered_by, it.key_oid, it.key_history.index);
+        Migration {
+            oid: after.oid,
+            membership,
+            rewritten_by: (before.file != after.file).then_some(after.altered_by),
+            columns_altered_by: after.columns.iter().filter(is_altered).map(|it| it.altered_by).collect(),
+            altered_types: altered_types(before, &after),
+            is_row_type_held: held.contains(&after.oid) || beside.held_row_types.contains(&after.oid),
+            may_have_lacked_identity: identity(before) != identity(&after)
+                && MERGE_NEEDS_NO_IDENTITY.iter().any(|versions| versions.contains(&sender.version)),
+        }
+    };
+    schemas.values().flatten().filter(|it| it.file.is_some() && !it.is_materialized_view).map(migration).collect()
+}
+
+/// The tables among these whose parents, or higher ancestors, have been published all the while.
+fn below_published_parents(log: &Sequencer, schemas: &BTreeMap<Oid, Option<TableSchema>>) -> BTreeSet<Oid> {
+    let has_stayed = |it: &&TableSchema| log.catalog().tables.get(&it.oid).is_some_and(|old| old.schema.stays_published_until(it));
+    let mut parents = Vec::from_iter(schemas.values().flatten().filter(|it| it.file.is_none()).filter(has_stayed));
+    let mut below = BTreeSet::new();
+    while let Some(parent) = parents.pop() {
+        let children = parent.children.iter().filter(|(child, _)| below.insert(*child));
+        parents.extend(children.filter_map(|(child, _)| schemas.get(child)?.as_ref()));
+    }
+    below
+}
+
+/// The enums and composites in the columns where one has lost a label's name or a list of fields. A new label outdates no cache.
+fn altered_types(before: &TableSchema, after: &TableSchema) -> BTreeSet<Oid> {
+    let has_lost_part = |new: &&Attribute| {
+        let old = before.column(new.number).filter(|old| old.type_oid == new.type_oid && old.type_parts != new.type_parts);
+        let is_lost = |part: &(String, SourceXid)| !part.0.starts_with(MONEY_PART) && new.type_parts.binary_search(part).is_err();
+        old.is_some_and(|old| old.type_parts.iter().any(is_lost))
+    };
+    let types = after.columns.iter().filter(has_lost_part).flat_map(|column| column.types.iter());
+    types.filter(|it| matches!(it.kind, Kind::Enum | Kind::Composite)).map(|it| it.name.oid).collect()
+}
+
+/// Has the tables remember their migrations, which began after one place in the source's WAL and had committed by another.
+pub(super) fn note(log: &mut Sequencer, tables: &mut Tables, migrations: Vec<Migration>, began_after: Lsn, until: Lsn) {
+    // The running sender has yet to come to their commits, and so reads all of them.
+    let heard_from = Some(began_after.max(tables.sender.restart));
+    for migration in migrations {
+        let Migration { oid, may_have_lacked_identity, .. } = migration;
+        let known = log.catalog().tables[&oid].migrations.as_deref().cloned().unwrap_or_default();
+        let mut later = known.clone();
+        let is_membership_new = migration.add_to(&mut later, &tables.sender, heard_from, until);
+        if later != known {
+            table_mut(log, oid).migrations = Some(later.into());
+            tables.sender.last_migration = tables.sender.last_migration.max(until);
+        }
+        if is_membership_new {
+            tables.begin_again(log, oid, "it has only now been published".into());
+        }
+        if tables.sender.version < HEEDS_ATTACHMENTS {
+            tables.published_from_birth.remove(&oid);
+        }
+        give_up_if_sender_is_stale(log, tables, oid);
+        if may_have_lacked_identity {
+            tables.recount(log, oid, Sign::Identity);
+        }
+        log.put_away_columns();
+    }
+}
+
+impl Migration {
+    /// Returns whether it has ended a wait for a new sender, since the running one hears of its membership after all.
+    fn add_to(self, to: &mut Migrations, sender: &LogicalSender, heard_from: Option<Lsn>, until: Lsn) -> bool {
+        let unlocked = |heard_from, types| Unlocked { heard_from, until, types, ended_by: None };
+        let mut membership = self.membership;
+        let is_untold = |it: &mut Unlocked| it.heard_from.is_none() && it.types.is_none() && sender.may_have_missed(it);
+        let is_told = matches!(membership, Membership::Listed | Membership::Begun)
+            && to.unlocked.extract_if(.., is_untold).count() > 0;
+        if is_told {
+            membership = Membership::Begun;
+        }
+        match membership {
+            Membership::Kept | Membership::Listed => self.rewritten_by.into_iter().for_each(|by| to.route.note(until, Some(by))),
+            Membership::Attached => to.route.note(until, None),
+            Membership::Begun | Membership::Untold => {
+                to.route.note(until, None);
+                to.push(unlocked(heard_from.filter(|_| membership == Membership::Begun), None), sender);
+            }
+        }
+        let mut has_unlocked_shape = !self.altered_types.is_empty();
+        if has_unlocked_shape {
+            to.types_until = until;
+        }
+        if let Some(&by) = self.columns_altered_by.first() {
+            to.columns.note(until, (self.columns_altered_by.len() == 1).then_some(by));
+            if self.is_row_type_held {
+                (to.row_type_until, has_unlocked_shape) = (until, true);
+            }
+        }
+        if has_unlocked_shape {
+            to.push(unlocked(heard_from, Some(self.altered_types)), sender);
+        }
+        is_told
+    }
+}
+
+impl Tables {
+    /// A sender is about to start at `start`, from a slot with this `restart_lsn`, on a server with this `server_version_num`.
+    pub fn meet_sender(&mut self, log: &mut Sequencer, version: u32, restart: Lsn, start: Lsn) {
+        self.sender = LogicalSender::new(version, restart, start, log.catalog().migrations());
+        for oid in Vec::from_iter(log.catalog().tables.iter().map(|(&oid, _)| oid)) {
+            give_up_if_sender_is_stale(log, self, oid);
+        }
+        log.commit_catalog();
+    }
+
+    /// Whether a sender that started now, where the slot is `confirmed`, would let some table be copied that awaits one.
+    pub fn is_new_sender_due(&self, log: &Sequencer, confirmed: Lsn) -> bool {
+        let LogicalSender { version, slot_restart, .. } = self.sender;
+        let next = LogicalSender::new(version, slot_restart, confirmed, log.catalog().migrations());
+        let is_helped = |table: &Replicated| {
+            // The listing that the decoder is about to give it will do instead.
+            let awaits_listing =
+                log.catalog().choices.publication.is_none() && table.schema.is_owned && !table.schema.is_listed;
+            table.schema.can_stream() && self.awaits_sender(table) && !table.is_unsafe_with(&next) && !awaits_listing
+        };
+        log.unsettled_tables().any(is_helped)
+    }
+}
+
+fn give_up_if_sender_is_stale(log: &mut Sequencer, tables: &mut Tables, oid: Oid) {
+    let table = &log.catalog().tables[&oid];
+    let has_given_up = || table.filling.is_none() && table.rows == Rows::Stale(STALE_SENDER.into());
+    if tables.awaits_sender(table) {
+        tables.may_await_sender = true;
+        if !has_given_up() {
+            tables.begin_again(log, oid, STALE_SENDER.into());
+        }
+    }
+}
+
+/// Has each table copied whose rows the sender may have lost in this transaction, which is committing.
+pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing: &Transaction) {
+    let truncated = committing.events().filter_map(|it| if let TableEvent::Truncated(oid, _) = it { Some(*oid) } else { None });
+    let truncated = BTreeSet::from_iter(truncated);
+    for &oid in &truncated {
+        // A stale catalog takes a file that was swapped in for another table's. One that `TRUNCATE` made fails the sender.
+        let known = log.catalog().tables.get(&oid).and_then(|table| table.migrations.as_ref()).map(|it| it.route);
+        if let Some(route) = known.map(|route| route.without(committing.id)).filter(|&route| Some(route) != known) {
+            table_mut(log, oid).migrations.get_or_insert_default().route = route;
+        }
+    }
+    let (job, history) = (committing.id, &committing.history);
+    let Some(began) = history.began.filter(|&began| began < tables.sender.last_migration) else { return };
+    let doubt = |table: &Replicated| {
+        let (oid, migrations) = (table.schema.oid, table.migrations.as_ref()?);
+        let is_written = committing.written.contains(&oid);
+        // No row of the table need have come. But if one did while all was well, its lock has kept these migrations out since.
+        let has_lost_route = began < migrations.route.until_of_others(job) && !truncated.contains(&oid);
+        let has_lost_columns = is_written && began < migrations.columns.until_of_others(job);
+        let has_lost_migration = || {
+            (has_lost_route || has_lost_columns) && !history.has_kept_locked(oid)
+                || is_written && began < migrations.types_until
+        };
+        if history.has_rolled_back && has_lost_migration() {
+            Some((oid, "it was migrated beside a transaction that rolled back a savepoint"))
+        } else {
+            let has_stale_columns = is_written && began < migrations.row_type_until;
+            has_stale_columns.then_some((oid, "its columns changed beside its rows, and a column holds its row type"))
+        }
+    };
+    let known = &log.catalog().tables;
+    let doubted: Vec<_> = match history.has_rolled_back {
+        true => known.values().filter_map(doubt).collect(),
+        false => committing.written.iter().filter_map(|oid| doubt(known.get(oid)?)).collect(),
+    };
+    for (oid, reason) in doubted {
+        if tables.receiving(log, oid, committing).is_some() {
+            tables.begin_again(log, oid, reason.into());
+        }
+    }
+}

@@ -1,0 +1,317 @@
+//! PostgreSQL's logical sender works from caches of the catalog, and leaves out rows or values in silence when those are stale.
+//!
+//! A stopped decoder stands for a sender that lags: it then meets a savepoint's rows only after they have been rolled back.
+
+use tokio_postgres::Client;
+
+use super::promises::{PGOUTPUT, follow, wait_for_log};
+use super::{ORDERS, Trio, many_orders, source_with};
+use crate::harness::{Postgres, rows_or_refusal, sql, wait_for};
+
+const METERS: &str = "CREATE TABLE meters (id int PRIMARY KEY); INSERT INTO meters SELECT generate_series(1, 100);";
+const EVENTS: &str = "CREATE TABLE events (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+    CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (0) TO (1000);
+    INSERT INTO events SELECT g, 'old' FROM generate_series(1, 100) g;";
+const LOAD_EVENTS: &str = "INSERT INTO events SELECT g, 'loaded' FROM generate_series(101, 900) g;";
+const ADDRESSES: &str = "CREATE TYPE address AS (street text, city text);
+    CREATE TABLE parcels (id int PRIMARY KEY, ship_to address); INSERT INTO parcels VALUES (1, ('Elm', 'Oslo'));";
+const GIVEN: [&str; 4] = ["--read", "pgoutput", "--publication", "given"];
+const REPLACED: &str = "and is replaced";
+
+async fn follow_all(postgres: Postgres, flags: &[&str]) -> Trio {
+    let trio = follow(postgres, flags).await;
+    wait_for_log(&trio.decoder, "the copy is whole").await;
+    trio.catch_up(&trio.replica).await;
+    trio
+}
+
+async fn start(schema: &str, flags: &[&str]) -> Trio {
+    follow_all(source_with(schema).await, flags).await
+}
+
+async fn start_release(version: u32, schema: &str, flags: &[&str]) -> Trio {
+    let postgres = Postgres::start_release(version, &["wal_level=logical"]).await;
+    sql(&postgres.connect().await, schema).await;
+    follow_all(postgres, flags).await
+}
+
+async fn stop_decoder(trio: &mut Trio) {
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.terminate().await;
+    trio.wait_on_source("NOT active FROM pg_replication_slots").await;
+}
+
+/// A job whose savepoint has written a row.
+async fn begin_batch(trio: &Trio) -> Client {
+    trio.begin("SAVEPOINT batch; INSERT INTO orders VALUES (0)").await
+}
+
+/// The batch goes on and fails unseen by the sender, and the job commits after these statements.
+async fn fail_batch(trio: &mut Trio, job: &Client, afterwards: &str) {
+    stop_decoder(trio).await;
+    sql(job, &format!("{} ROLLBACK TO batch; {afterwards}; COMMIT", many_orders(1))).await;
+    trio.decoder.restart().await;
+}
+
+/// The first answer that the replica gives must be right, and so must the next after a further write.
+async fn assert_right(trio: &Trio, table: &str, write: &str) {
+    trio.assert_returns(table).await;
+    trio.run(write).await;
+    trio.assert_returns(table).await;
+}
+
+#[tokio::test]
+async fn a_job_that_rolls_back_a_savepoint_keeps_its_rows_of_a_newly_published_table() {
+    for version in [15, 18] {
+        let postgres = Postgres::start_at_least(version, &["wal_level=logical"]).await;
+        sql(&postgres.connect().await, &format!("{ORDERS} CREATE TABLE rejects (id int)")).await;
+        let mut trio = follow_all(postgres, &PGOUTPUT).await;
+        let job = begin_batch(&trio).await;
+        trio.run("ALTER TABLE rejects ADD PRIMARY KEY (id)").await;
+        trio.assert_returns("rejects").await;
+        fail_batch(&mut trio, &job, "INSERT INTO rejects SELECT generate_series(1, 100)").await;
+        trio.assert_returns("rejects").await;
+    }
+}
+
+#[tokio::test]
+async fn a_job_that_rolls_back_a_savepoint_keeps_its_values_of_a_new_column() {
+    let mut trio = start(&format!("{ORDERS} {METERS}"), &PGOUTPUT).await;
+    stop_decoder(&mut trio).await;
+    let job = begin_batch(&trio).await;
+    trio.run("ALTER TABLE meters ADD failures int").await;
+    sql(&job, &format!("{} ROLLBACK TO batch; UPDATE meters SET failures = 1; COMMIT", many_orders(1))).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("meters").await;
+}
+
+#[tokio::test]
+async fn a_job_that_rolls_back_a_savepoint_keeps_its_values_of_a_new_field() {
+    let mut trio = start(&format!("{ORDERS} {ADDRESSES}"), &PGOUTPUT).await;
+    let job = begin_batch(&trio).await;
+    trio.run("ALTER TYPE address ADD ATTRIBUTE country text").await;
+    trio.assert_returns("parcels").await;
+    fail_batch(&mut trio, &job, "INSERT INTO parcels VALUES (2, ('Ash', 'Rome', 'Italy'))").await;
+    trio.assert_returns("parcels").await;
+}
+
+#[tokio::test]
+async fn a_rollback_costs_no_copy_of_a_table_that_only_its_own_job_has_migrated_or_written() {
+    let others = "CREATE TABLE loaded (id int PRIMARY KEY); CREATE TABLE unwritten (id int PRIMARY KEY);
+                  CREATE TABLE locked (id int PRIMARY KEY)";
+    let mut trio = start(&format!("{ORDERS} {METERS} {others}"), &PGOUTPUT).await;
+    stop_decoder(&mut trio).await;
+    trio.run("ALTER TABLE locked ADD n int").await;
+    let job = trio.begin("INSERT INTO locked VALUES (1, 1); SAVEPOINT batch; INSERT INTO orders VALUES (0)").await;
+    trio.run("ALTER TABLE unwritten ADD n int").await;
+    let own = "ALTER TABLE meters ADD n int; UPDATE meters SET n = id; TRUNCATE loaded; INSERT INTO loaded VALUES (1)";
+    sql(&job, &format!("{} ROLLBACK TO batch; RELEASE batch; {own}; COMMIT", many_orders(1))).await;
+    trio.decoder.restart().await;
+    for table in ["orders", "meters", "loaded", "unwritten", "locked"] {
+        trio.assert_returns(table).await;
+        assert_eq!(trio.copies_of(table), 0, "copies of {table}");
+    }
+}
+
+/// Leaves the slot's `restart_lsn` between the statement of a migration and its commit. Returns a job that has
+/// written meanwhile, and is still open.
+async fn straddle(trio: &Trio, migration: &str, write: &str) -> Client {
+    let migration = trio.begin(migration).await;
+    let altered = &trio.run("SELECT pg_current_wal_insert_lsn()").await[0];
+    trio.run("CHECKPOINT").await;
+    let job = trio.begin(write).await;
+    sql(&migration, "COMMIT").await;
+    let has_moved = format!("SELECT restart_lsn >= '{altered}' FROM pg_replication_slots");
+    wait_for("the slot to move on", async || {
+        trio.run("UPDATE meters SET id = id WHERE id = 1").await;
+        trio.run("CHECKPOINT").await;
+        trio.catch_up(&trio.replica).await;
+        (trio.run(&has_moved).await == ["t"]).then_some(())
+    })
+    .await;
+    job
+}
+
+#[tokio::test]
+async fn a_sender_that_begins_within_a_migration_of_a_type_is_replaced() {
+    let mut trio = start(&format!("{METERS} {ADDRESSES}"), &PGOUTPUT).await;
+    let migration = "ALTER TYPE address ADD ATTRIBUTE country text";
+    let job = straddle(&trio, migration, "INSERT INTO parcels VALUES (2, '(Oak,Bern)')").await;
+    stop_decoder(&mut trio).await;
+    trio.decoder.restart().await;
+    // This table has had no migration of its own.
+    trio.run("CREATE TABLE returns (id int PRIMARY KEY, ship_to address)").await;
+    trio.assert_same("meters").await;
+    sql(&job, "COMMIT").await;
+    for table in ["parcels", "returns"] {
+        assert_right(&trio, table, &format!("INSERT INTO {table} VALUES (3, ('Ash', 'Rome', 'Italy'))")).await;
+    }
+    assert_eq!(trio.decoder.log().matches(REPLACED).count(), 1);
+}
+
+#[tokio::test]
+async fn a_sender_that_begins_within_a_change_of_the_publication_is_replaced() {
+    let trio = start(&format!("{METERS} {ORDERS} CREATE PUBLICATION given FOR TABLE meters"), &GIVEN).await;
+    let job = straddle(&trio, "ALTER PUBLICATION given ADD TABLE orders", "INSERT INTO orders VALUES (1)").await;
+    trio.reconnect().await;
+    sql(&job, "COMMIT").await;
+    assert_right(&trio, "orders", "INSERT INTO orders VALUES (2)").await;
+}
+
+#[tokio::test]
+async fn a_reconnection_beside_a_job_and_a_whole_migration_costs_no_second_sender() {
+    let trio = start(&format!("{METERS} {ORDERS} {ADDRESSES}"), &PGOUTPUT).await;
+    let job = trio.begin("INSERT INTO orders VALUES (1)").await;
+    trio.run("ALTER TYPE address ADD ATTRIBUTE country text; CREATE TABLE later (id int PRIMARY KEY)").await;
+    trio.assert_returns("later").await;
+    trio.assert_returns("parcels").await;
+    trio.reconnect().await;
+    assert_right(&trio, "parcels", "INSERT INTO parcels VALUES (3, ('Ash', 'Rome', 'Italy'))").await;
+    assert_right(&trio, "later", "INSERT INTO later VALUES (1)").await;
+    sql(&job, "COMMIT").await;
+    assert!(!trio.decoder.log().contains("may have missed"));
+}
+
+#[tokio::test]
+async fn a_partitioned_table_that_moves_into_a_published_schema_is_followed() {
+    let schema = format!("{METERS} CREATE PUBLICATION given FOR TABLES IN SCHEMA public; CREATE SCHEMA staging");
+    let trio = start(&schema, &GIVEN).await;
+    trio.run(&format!("SET search_path = staging; {EVENTS}")).await;
+    trio.catch_up(&trio.replica).await;
+    trio.run("ALTER TABLE staging.events SET SCHEMA public").await;
+    assert_right(&trio, "events", "UPDATE events SET note = 'new'").await;
+
+    trio.run("CREATE TABLE staging.events_2 PARTITION OF events FOR VALUES FROM (1000) TO (2000)").await;
+    assert_right(&trio, "events", "INSERT INTO events VALUES (1000)").await;
+    assert_eq!(trio.decoder.log().matches(REPLACED).count(), 1, "a new partition needs no new sender");
+}
+
+const ATTACH: &str = "CREATE TABLE events_2 (LIKE events INCLUDING ALL); INSERT INTO events_2 VALUES (1000);
+    ALTER TABLE events ATTACH PARTITION events_2 FOR VALUES FROM (1000) TO (2000)";
+
+#[tokio::test]
+async fn on_14_a_partition_that_is_loaded_and_attached_loses_no_row_before_it_is_listed() {
+    let mut trio = start_release(14, EVENTS, &PGOUTPUT).await;
+    stop_decoder(&mut trio).await;
+    trio.run(ATTACH).await;
+    let analyzer = trio.begin("ANALYZE events_2").await;
+    trio.decoder.restart().await;
+    let reader = trio.catch_up(&trio.replica).await;
+    // This gives a copy that would begin too early the time to end.
+    rows_or_refusal(&reader, "SELECT count(*) FROM events").await.ok();
+    trio.run("INSERT INTO events VALUES (1001)").await;
+    sql(&analyzer, "COMMIT").await;
+    assert_right(&trio, "events", "INSERT INTO events VALUES (1002)").await;
+    assert!(!trio.decoder.log().contains(REPLACED));
+}
+
+#[tokio::test]
+async fn on_14_a_partition_that_is_loaded_and_attached_to_a_listed_parent_is_followed() {
+    let trio = start_release(14, &format!("{EVENTS} CREATE PUBLICATION given FOR TABLE events"), &GIVEN).await;
+    trio.run(ATTACH).await;
+    assert_right(&trio, "events", "INSERT INTO events VALUES (1001)").await;
+}
+
+#[tokio::test]
+async fn a_table_whose_row_type_is_held_keeps_the_values_of_a_column_that_a_job_adds() {
+    let history = "CREATE TABLE history (id int PRIMARY KEY, was orders); INSERT INTO history VALUES (1, (1, ''))";
+    let trio = start(&format!("{ORDERS} {} {history}", many_orders(1)), &PGOUTPUT).await;
+    let job = trio.begin("ALTER TABLE orders ADD n int; UPDATE orders SET n = id WHERE id <= 10000").await;
+    trio.run("UPDATE history SET id = id").await;
+    sql(&job, "UPDATE orders SET n = id WHERE id > 10000; COMMIT").await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn a_partition_that_is_unlogged_for_a_load_is_copied() {
+    let trio = start(EVENTS, &PGOUTPUT).await;
+    let alter = format!("ALTER PUBLICATION \"{}\"", trio.publication().await);
+    trio.run(&format!(
+        "{alter} DROP TABLE events_1; ALTER TABLE events_1 SET UNLOGGED; {LOAD_EVENTS}
+         ALTER TABLE events_1 SET LOGGED; {alter} ADD TABLE events_1"
+    ))
+    .await;
+    trio.assert_returns("events").await;
+}
+
+/// Runs `load` once while the decoder follows, and once while it is down. It must cost `meters` nothing.
+async fn assert_overridden_load_arrives(mut trio: Trio, load: &str) {
+    trio.run(load).await;
+    trio.assert_returns("events").await;
+    trio.run("DELETE FROM events WHERE id > 100").await;
+    trio.assert_returns("events").await;
+    stop_decoder(&mut trio).await;
+    trio.run(load).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("events").await;
+    trio.assert_returns("meters").await;
+    assert!(!trio.decoder.log().contains("meters has been copied"));
+}
+
+#[tokio::test]
+async fn on_19_a_table_that_is_excepted_for_a_load_is_copied() {
+    let trio = start_release(19, &format!("{EVENTS} {METERS} CREATE PUBLICATION given FOR ALL TABLES"), &GIVEN).await;
+    let alter = "ALTER PUBLICATION given SET ALL TABLES";
+    assert_overridden_load_arrives(trio, &format!("{alter} EXCEPT (TABLE events); {LOAD_EVENTS} {alter}")).await;
+}
+
+#[tokio::test]
+async fn a_partition_that_is_filtered_for_a_load_is_copied() {
+    let trio = start(&format!("{EVENTS} {METERS} CREATE PUBLICATION given FOR TABLE events, meters"), &GIVEN).await;
+    let alter = "ALTER PUBLICATION given";
+    let load = format!("{alter} ADD TABLE events_1 WHERE (id < 200); {LOAD_EVENTS} {alter} DROP TABLE events_1");
+    assert_overridden_load_arrives(trio, &load).await;
+}
+
+#[tokio::test]
+async fn on_17_6_rows_are_gone_that_merge_deletes_while_their_table_has_no_identity() {
+    let trio = start_release(17, METERS, &PGOUTPUT).await;
+    let lapses = [("DROP CONSTRAINT meters_pkey", "ADD PRIMARY KEY (id)"), ("REPLICA IDENTITY NOTHING", "REPLICA IDENTITY DEFAULT")];
+    for (id, (lose, regain)) in (1..).zip(lapses) {
+        let merge = format!("MERGE INTO meters USING (SELECT) AS one ON id = {id} WHEN MATCHED THEN DELETE");
+        trio.run(&format!("ALTER TABLE meters {lose}; {merge}; ALTER TABLE meters {regain}")).await;
+        trio.assert_returns("meters").await;
+    }
+}
+
+/// Some job is always open, each rolls back a savepoint, and tables and columns come and go throughout.
+#[tokio::test]
+async fn endless_migrations_beside_overlapping_jobs_starve_no_table_and_replace_few_senders() {
+    let trio = start(&format!("{ORDERS} {METERS} {ADDRESSES} CREATE TYPE mood AS ENUM ('m');
+        CREATE TABLE moods (id int PRIMARY KEY, mood mood)"), &PGOUTPUT).await;
+    let work = async {
+        let mut job = trio.begin("").await;
+        for round in 1.. {
+            let batch = format!("INSERT INTO orders SELECT -{round} * 1000 - g, 'x' FROM generate_series(1, 999) g");
+            let next = trio.begin(&format!("SAVEPOINT batch; {batch}")).await;
+            let (today, expired) = (round + 3, round);
+            trio.run(&format!(
+                "CREATE TABLE day_{today} (id int PRIMARY KEY); DROP TABLE IF EXISTS day_{expired};
+                 ALTER TYPE mood ADD VALUE 'm{round}'; ALTER TABLE meters DROP IF EXISTS n, ADD n int"
+            ))
+            .await;
+            trio.run("CHECKPOINT").await;
+            sql(&job, &format!("INSERT INTO moods VALUES ({round}, 'm'); COMMIT")).await;
+            sql(&next, "ROLLBACK TO batch").await;
+            job = next;
+            trio.catch_up(&trio.replica).await;
+        }
+    };
+    let watch = async {
+        for number in 0..3 {
+            trio.run("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots").await;
+            trio.run(&format!("CREATE TABLE new_{number} (id int PRIMARY KEY); INSERT INTO new_{number} VALUES (1)")).await;
+            let reader = trio.catch_up(&trio.replica).await;
+            for table in [&format!("new_{number}"), "meters", "moods", "parcels", "orders"] {
+                let query = format!("SELECT count(*) FROM {table}");
+                wait_for(&query, async || rows_or_refusal(&reader, &query).await.ok()).await;
+            }
+        }
+    };
+    tokio::select! {
+        () = work => unreachable!(),
+        () = watch => {}
+    }
+    assert!(trio.decoder.log().matches(REPLACED).count() <= 3, "each reconnection may cost one more");
+    assert_eq!(trio.decoder.log().matches("moods has been copied").count(), 0);
+}
