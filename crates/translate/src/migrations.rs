@@ -141,7 +141,8 @@ impl LogicalSender {
     /// Whether it may leave out or misprint this table's rows, for as long as it runs.
     pub fn may_be_stale_for(&self, schema: &TableSchema, migrations: Option<&Migrations>) -> bool {
         let is_stale = |oid: &Oid| self.stale_types.contains(oid);
-        let has_stale_type = || schema.clone().columns.iter().any(|it| it.types.iter().any(|it| is_stale(&it.name.oid)));
+        let has_stale_type =
+            || schema.clone().columns.iter().any(|it| it.types.iter().any(|it| is_stale(&it.name.oid)));
         migrations.is_some_and(|it| it.unlocked.iter().any(|it| self.may_have_missed(it)))
             || !self.stale_types.is_empty() && !schema.is_materialized_view && has_stale_type()
     }

@@ -85,7 +85,8 @@ impl NewSender {
             return Ok(());
         }
         let Translator { log, tables, .. } = translator;
-        let waiting = Vec::from_iter(log.unsettled_tables().filter(|it| tables.awaits_sender(it)).map(|it| it.schema.oid));
+        let waiting =
+            Vec::from_iter(log.unsettled_tables().filter(|it| tables.awaits_sender(it)).map(|it| it.schema.oid));
         tables.may_await_sender = !waiting.is_empty();
         // It must be read first, so that the stream has made durable what the last look noted.
         let (_, _, confirmed) = read_slot(sql, source).await?;
@@ -114,7 +115,8 @@ impl NewSender {
         let (now, at) = (replay::beyond_all_streamed(sql, source).await?, log.source_position().passed);
         for (oid, mut writers) in found {
             let Some(Awaited { writers: awaited, at, are_all }) = self.awaited.get(&oid) else {
-                let are_all = log.catalog().tables[&oid].migrations.as_ref().is_some_and(|it| it.may_overlap_any_writer());
+                let are_all =
+                    log.catalog().tables[&oid].migrations.as_ref().is_some_and(|it| it.may_overlap_any_writer());
                 writers.awaits_all |= are_all;
                 self.awaited.insert(oid, Awaited { writers, at, are_all });
                 continue;

@@ -68,7 +68,9 @@ enum Membership {
 /// Whether the table's rows have been sent all the while, given that it has kept some way of membership.
 pub(super) fn is_membership_unbroken(before: &TableSchema, after: &TableSchema, beside: &Circumstances) -> bool {
     let is_from_wal = after.storage.is_some();
-    is_from_wal || before.keeps_listing_until(after) || !before.is_listed && !beside.may_be_overridden.contains(&after.oid)
+    is_from_wal
+        || before.keeps_listing_until(after)
+        || !before.is_listed && !beside.may_be_overridden.contains(&after.oid)
 }
 
 /// Call this before the tables take these `schemas`, and [`note`] the outcome afterwards.
@@ -91,7 +93,8 @@ pub(super) fn compare(
     let migration = |after: &TableSchema| {
         // Only the clones' columns are unpacked, since a change may be of every table.
         let (before, after) = (known(&after.oid).cloned(), after.clone());
-        let is_unbroken = |it: &&TableSchema| it.stays_published_until(&after) && is_membership_unbroken(it, &after, beside);
+        let is_unbroken =
+            |it: &&TableSchema| it.stays_published_until(&after) && is_membership_unbroken(it, &after, beside);
         let is_told = after.is_published_by_itself() || heeds_attachments && after.is_published_by_a_listing();
         let membership = match before.as_ref().filter(is_unbroken) {
             _ if after.memberships.is_empty() => Membership::Kept,
@@ -102,7 +105,8 @@ pub(super) fn compare(
             None => Membership::Untold,
         };
         let before = before.as_ref().unwrap_or(&after);
-        let is_altered = |new: &&Attribute| before.column(new.number).is_none_or(|old| old.altered_by != new.altered_by);
+        let is_altered =
+            |new: &&Attribute| before.column(new.number).is_none_or(|old| old.altered_by != new.altered_by);
         let identity = |it: &TableSchema| (it.altered_by, it.key_oid, it.key_history.index);
         Migration {
             oid: after.oid,
@@ -120,7 +124,8 @@ pub(super) fn compare(
 
 /// The tables among these whose parents, or higher ancestors, have been published all the while.
 fn below_published_parents(log: &Sequencer, schemas: &BTreeMap<Oid, Option<TableSchema>>) -> BTreeSet<Oid> {
-    let has_stayed = |it: &&TableSchema| log.catalog().tables.get(&it.oid).is_some_and(|old| old.schema.stays_published_until(it));
+    let has_stayed =
+        |it: &&TableSchema| log.catalog().tables.get(&it.oid).is_some_and(|old| old.schema.stays_published_until(it));
     let mut parents = Vec::from_iter(schemas.values().flatten().filter(|it| it.file.is_none()).filter(has_stayed));
     let mut below = BTreeSet::new();
     while let Some(parent) = parents.pop() {
@@ -133,8 +138,10 @@ fn below_published_parents(log: &Sequencer, schemas: &BTreeMap<Oid, Option<Table
 /// The enums and composites in the columns where one has lost a label's name or a list of fields. A new label outdates no cache.
 fn altered_types(before: &TableSchema, after: &TableSchema) -> BTreeSet<Oid> {
     let has_lost_part = |new: &&Attribute| {
-        let old = before.column(new.number).filter(|old| old.type_oid == new.type_oid && old.type_parts != new.type_parts);
-        let is_lost = |part: &(String, SourceXid)| !part.0.starts_with(MONEY_PART) && new.type_parts.binary_search(part).is_err();
+        let old =
+            before.column(new.number).filter(|old| old.type_oid == new.type_oid && old.type_parts != new.type_parts);
+        let is_lost =
+            |part: &(String, SourceXid)| !part.0.starts_with(MONEY_PART) && new.type_parts.binary_search(part).is_err();
         old.is_some_and(|old| old.type_parts.iter().any(is_lost))
     };
     let types = after.columns.iter().filter(has_lost_part).flat_map(|column| column.types.iter());
@@ -180,7 +187,9 @@ impl Migration {
             membership = Membership::Begun;
         }
         match membership {
-            Membership::Kept | Membership::Listed => self.rewritten_by.into_iter().for_each(|by| to.route.note(until, Some(by))),
+            Membership::Kept | Membership::Listed => {
+                self.rewritten_by.into_iter().for_each(|by| to.route.note(until, Some(by)))
+            }
             Membership::Attached => to.route.note(until, None),
             Membership::Begun | Membership::Untold => {
                 to.route.note(until, None);
@@ -241,7 +250,8 @@ fn give_up_if_sender_is_stale(log: &mut Sequencer, tables: &mut Tables, oid: Oid
 
 /// Has each table copied whose rows the sender may have lost in this transaction, which is committing.
 pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing: &Transaction) {
-    let truncated = committing.events().filter_map(|it| if let TableEvent::Truncated(oid, _) = it { Some(*oid) } else { None });
+    let truncated =
+        committing.events().filter_map(|it| if let TableEvent::Truncated(oid, _) = it { Some(*oid) } else { None });
     let truncated = BTreeSet::from_iter(truncated);
     for &oid in &truncated {
         // A stale catalog takes a file that was swapped in for another table's. One that `TRUNCATE` made fails the sender.

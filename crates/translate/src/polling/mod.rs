@@ -58,16 +58,27 @@ impl Readings {
 }
 
 fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
-    let SchemaChange { since, until, landmark, schemas, overrides, rights, access_paths, is_of_paths_alone, circumstances } = change;
+    let SchemaChange {
+        since,
+        until,
+        landmark,
+        schemas,
+        overrides,
+        rights,
+        access_paths,
+        is_of_paths_alone,
+        circumstances,
+    } = change;
     let migrations = doubts::compare(log, &tables.sender, &schemas, &circumstances);
     let place = Place::Between { after_reading: since.number, until, landmark };
     let mut objects = Vec::from_iter(access_paths.into_iter().map(|(oid, paths)| Object::AccessPaths(oid, paths)));
     objects.extend(overrides.map(|change| Object::Overrides(Box::new(change))));
     objects.extend((!rights.is_empty()).then(|| Object::Rights(Box::new(rights))));
     objects.extend(schemas.into_iter().map(|(oid, schema)| match schema {
-        Some(schema) => {
-            Object::Table { rows: judge_rows(log, tables, &schema, since.number, &circumstances), schema: Box::new(schema) }
-        }
+        Some(schema) => Object::Table {
+            rows: judge_rows(log, tables, &schema, since.number, &circumstances),
+            schema: Box::new(schema),
+        },
         None => Object::DroppedTable(oid),
     }));
     objects.extend((!is_of_paths_alone).then_some(Object::Unnamed));
@@ -76,7 +87,13 @@ fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
 }
 
 /// Whether the rows that replicas have of a table, or are being sent by a copy, are right for its next schema.
-fn judge_rows(log: &Sequencer, tables: &Tables, next: &TableSchema, after_reading: u64, beside: &Circumstances) -> RowsAfter {
+fn judge_rows(
+    log: &Sequencer,
+    tables: &Tables,
+    next: &TableSchema,
+    after_reading: u64,
+    beside: &Circumstances,
+) -> RowsAfter {
     let Some(table) = log.catalog().tables.get(&next.oid) else { return RowsAfter::Unknown("it is new".into()) };
     // Only the clones' columns are unpacked, since a change may be of every table.
     let (before, after) = (table.schema.clone(), next.clone());

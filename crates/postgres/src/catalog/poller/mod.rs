@@ -188,7 +188,7 @@ impl Watches {
         in_time(sql.execute(&prepare)).await?;
         Ok(Watches {
             parents: ParentWatch::start(sql, parents::PARENTS).await?,
- past_listings: PastListings::start(sql, source).await?,
+            past_listings: PastListings::start(sql, source).await?,
             stirrings: Stirrings::start(sql).await?,
             rows: RowWatch::start(sql).await?,
         })
@@ -239,8 +239,12 @@ impl<'a> CatalogPoller<'a> {
 
     /// Prepares a new connection, and takes a reading that trusts nothing which the last one had watched.
     async fn read_first(&mut self) -> Result<()> {
-        Watches { parents: self.parents, past_listings: self.past_listings, stirrings: self.stirrings, rows: self.rows } =
-            Watches::prepare(&mut self.sql, self.source, self.currency.as_deref()).await?;
+        Watches {
+            parents: self.parents,
+            past_listings: self.past_listings,
+            stirrings: self.stirrings,
+            rows: self.rows,
+        } = Watches::prepare(&mut self.sql, self.source, self.currency.as_deref()).await?;
         (self.judge, self.due_at) = (None, None);
         self.read_changes(Some(Sign::Clear)).await.map(drop)
     }
@@ -315,7 +319,8 @@ impl<'a> CatalogPoller<'a> {
         let pause_min = if self.rows.buckets.is_empty() { PAUSE_MIN } else { PAUSE_MIN_WITH_BUCKETS };
         let mut pause = (began.elapsed() * PAUSE_FACTOR).clamp(pause_min, PAUSE_MAX);
         if self.rows.is_current(&look) && self.has_told_of_large_objects() {
-            self.deliver(Taken { flushed: flushed.parse()?, snapshot, xids: look.xids(), after, sign }, None, probed).await?;
+            self.deliver(Taken { flushed: flushed.parse()?, snapshot, xids: look.xids(), after, sign }, None, probed)
+                .await?;
         } else if !self.read_changes(sign).await? {
             pause = pause.max((began.elapsed() * PAUSE_FACTOR).min(PAUSE_MAX_AFTER_SEARCH));
         }
@@ -447,7 +452,8 @@ impl<'a> CatalogPoller<'a> {
         probed: ParsedAt,
     ) -> Result<()> {
         let known = (self.rows.view(), self.tables.schemas.subscribe());
-        let may_be_overridden = self.past_listings.in_doubt(&mut self.sql, self.publication, known, sign.is_some()).await?;
+        let may_be_overridden =
+            self.past_listings.in_doubt(&mut self.sql, self.publication, known, sign.is_some()).await?;
         self.tables.deliver_again(&may_be_overridden);
         let is_new = |read: &Overrides| *read != Overrides { may_lack_tables: false, ..self.overrides.clone() };
         let landmark = match !self.tables.undelivered.is_empty() || overrides.as_ref().is_some_and(is_new) {

@@ -266,7 +266,10 @@ async fn a_partition_that_is_filtered_for_a_load_is_copied() {
 #[tokio::test]
 async fn on_17_6_rows_are_gone_that_merge_deletes_while_their_table_has_no_identity() {
     let trio = start_release(17, METERS, &PGOUTPUT).await;
-    let lapses = [("DROP CONSTRAINT meters_pkey", "ADD PRIMARY KEY (id)"), ("REPLICA IDENTITY NOTHING", "REPLICA IDENTITY DEFAULT")];
+    let lapses = [
+        ("DROP CONSTRAINT meters_pkey", "ADD PRIMARY KEY (id)"),
+        ("REPLICA IDENTITY NOTHING", "REPLICA IDENTITY DEFAULT"),
+    ];
     for (id, (lose, regain)) in (1..).zip(lapses) {
         let merge = format!("MERGE INTO meters USING (SELECT) AS one ON id = {id} WHEN MATCHED THEN DELETE");
         trio.run(&format!("ALTER TABLE meters {lose}; {merge}; ALTER TABLE meters {regain}")).await;
@@ -277,8 +280,14 @@ async fn on_17_6_rows_are_gone_that_merge_deletes_while_their_table_has_no_ident
 /// Some job is always open, each rolls back a savepoint, and tables and columns come and go throughout.
 #[tokio::test]
 async fn endless_migrations_beside_overlapping_jobs_starve_no_table_and_replace_few_senders() {
-    let trio = start(&format!("{ORDERS} {METERS} {ADDRESSES} CREATE TYPE mood AS ENUM ('m');
-        CREATE TABLE moods (id int PRIMARY KEY, mood mood)"), &PGOUTPUT).await;
+    let trio = start(
+        &format!(
+            "{ORDERS} {METERS} {ADDRESSES} CREATE TYPE mood AS ENUM ('m');
+        CREATE TABLE moods (id int PRIMARY KEY, mood mood)"
+        ),
+        &PGOUTPUT,
+    )
+    .await;
     let work = async {
         let mut job = trio.begin("").await;
         for round in 1.. {
@@ -300,7 +309,8 @@ async fn endless_migrations_beside_overlapping_jobs_starve_no_table_and_replace_
     let watch = async {
         for number in 0..3 {
             trio.run("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots").await;
-            trio.run(&format!("CREATE TABLE new_{number} (id int PRIMARY KEY); INSERT INTO new_{number} VALUES (1)")).await;
+            trio.run(&format!("CREATE TABLE new_{number} (id int PRIMARY KEY); INSERT INTO new_{number} VALUES (1)"))
+                .await;
             let reader = trio.catch_up(&trio.replica).await;
             for table in [&format!("new_{number}"), "meters", "moods", "parcels", "orders"] {
                 let query = format!("SELECT count(*) FROM {table}");

@@ -52,7 +52,11 @@ impl Feed for PgoutputFeed {
             to.send_if_full().await?;
         }
         let Session { source, status, .. } = to.session;
-        match self.new_sender.tend(&mut to.translator, (&mut to.outlet.sql, source), &status.slot, &status.sender_life).await {
+        match self
+            .new_sender
+            .tend(&mut to.translator, (&mut to.outlet.sql, source), &status.slot, &status.sender_life)
+            .await
+        {
             Ok(()) => Ok(()),
             Err(interruption) => to.outlet.send(&mut to.translator.log).await.and(Err(interruption)),
         }

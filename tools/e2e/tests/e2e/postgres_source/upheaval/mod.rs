@@ -17,6 +17,7 @@ mod nodes;
 mod other_copies;
 mod readers;
 mod record;
+mod senders;
 mod statements;
 mod states;
 mod writers;
@@ -41,13 +42,16 @@ const LOCK_WAIT_MAX: Duration = Duration::from_millis(200);
 /// What all the parts of one run share. They take turns on one thread.
 struct Run {
     record: RefCell<Record>,
+    /// It ends after so many, unless it has a deadline.
+    commits: u64,
     deadline: Option<Instant>,
 }
 
 impl Run {
     fn is_over(&self) -> bool {
         let record = self.record.borrow();
-        let is_long_enough = self.deadline.map_or(record.commits() >= COMMITS, |deadline| Instant::now() >= deadline);
+        let is_long_enough =
+            self.deadline.map_or(record.commits() >= self.commits, |deadline| Instant::now() >= deadline);
         is_long_enough || record.has_failures()
     }
 }
@@ -62,10 +66,16 @@ async fn nor_do_they_with_a_second_decoder() {
     play(2).await;
 }
 
-async fn play(decoders: u64) {
+/// The seed, and the deadline of a long run.
+fn settings() -> (u64, Option<Instant>) {
     let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect(name));
     let (seed, minutes) = (setting("UPHEAVAL_SEED").unwrap_or(1), setting("UPHEAVAL_MINUTES"));
     println!("seed {seed}");
+    (seed, minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes)))
+}
+
+async fn play(decoders: u64) {
+    let (seed, deadline) = settings();
     let dice = |part: u64| StdRng::seed_from_u64(seed * 1000 + decoders * 100 + part);
 
     let clock = "CREATE TABLE clock (id int PRIMARY KEY, tick bigint); INSERT INTO clock VALUES (1, 0);".to_owned();
@@ -76,8 +86,7 @@ async fn play(decoders: u64) {
     let (client, any_node) = (nodes.trio.postgres.connect().await, nodes.trio.decoder.http_address.clone());
     let (record, totals) = (Record::begin(&client).await, Rows::of(&client, archive::TOTALS).await.unwrap());
 
-    let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
-    let run = Run { record: RefCell::new(record), deadline };
+    let run = Run { record: RefCell::new(record), commits: COMMITS, deadline };
     let (.., faults, longest_wait) = tokio::join!(
         join_all((0..WRITERS).map(|writer| writers::write(&run, &source, writer, dice(writer)))),
         join_all((10..).zip(&replicas).map(|(part, url)| readers::read_in_snapshots(&run, url, dice(part)))),
@@ -100,7 +109,7 @@ async fn play(decoders: u64) {
     run.record.borrow().check();
     nodes.verify().await;
     assert_eq!(nodes.count_in_decoders_logs("the copy is whole"), 1, "a whole copy would hide a mistake");
-    if minutes.is_some() {
+    if deadline.is_some() {
         assert!(longest_wait.0 <= LOCK_WAIT_MAX, "{longest_wait:?}");
     }
 }

@@ -23,7 +23,12 @@ impl Nodes {
     pub async fn start(schema: &str, decoders: u64) -> Nodes {
         let postgres = Postgres::start_with(&["wal_level=logical", "max_wal_size=256MB"]).await;
         sql(&postgres.connect().await, schema).await;
-        let mut decoders: Vec<_> = (0..decoders).map(|_| decoder_at(&postgres.address, &RETAIN)).collect();
+        Nodes::behind(postgres, decoders, &[]).await
+    }
+
+    pub async fn behind(postgres: Postgres, decoders: u64, decoder_flags: &[&str]) -> Nodes {
+        let flags = [&RETAIN, decoder_flags].concat();
+        let mut decoders: Vec<_> = (0..decoders).map(|_| decoder_at(&postgres.address, &flags)).collect();
         if let [one, other] = &mut decoders[..] {
             let both = format!("{},{}", one.peer_address, other.peer_address);
             [one, other].into_iter().for_each(|node| node.flags.extend(["--decoders".into(), both.clone()]));

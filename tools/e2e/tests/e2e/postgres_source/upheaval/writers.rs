@@ -15,14 +15,27 @@ use super::record::{Digest, Rows};
 use super::statements::{self, TABLES};
 use crate::harness::connect;
 
-struct Transaction<'a> {
-    client: &'a Client,
+pub struct Transaction<'a> {
+    pub client: &'a Client,
     /// What it has run, for the report of a failure.
-    statements: Vec<String>,
+    pub statements: Vec<String>,
 }
 
-impl Transaction<'_> {
-    async fn run(&mut self, statement: String) -> Result<(), Error> {
+impl<'a> Transaction<'a> {
+    pub fn on(client: &'a Client) -> Transaction<'a> {
+        Transaction { client, statements: Vec::new() }
+    }
+
+    /// Rolls it back if it has failed.
+    pub async fn note_any_failure(self, run: &Run, outcome: Result<(), Error>) {
+        if let Err(error) = outcome {
+            let statements = self.statements.join("; ");
+            run.record.borrow_mut().note_failure(format!("the source refused the last of {statements}: {error:?}"));
+            self.client.batch_execute("ROLLBACK").await.unwrap();
+        }
+    }
+
+    pub async fn run(&mut self, statement: String) -> Result<(), Error> {
         self.statements.push(statement.split_whitespace().collect::<Vec<_>>().join(" "));
         self.client.batch_execute(&statement).await
     }
@@ -31,16 +44,12 @@ impl Transaction<'_> {
 pub async fn write(run: &Run, source: &str, writer: u64, mut dice: StdRng) {
     let client = connect(source).await.unwrap();
     while !run.is_over() {
-        let mut transaction = Transaction { client: &client, statements: Vec::new() };
+        let mut transaction = Transaction::on(&client);
         let outcome = match dice.random_ratio(1, 40) {
             true => maintain(&mut transaction, &mut dice).await,
             false => transact(run, &mut transaction, writer, &mut dice).await,
         };
-        if let Err(error) = outcome {
-            let statements = transaction.statements.join("; ");
-            run.record.borrow_mut().note_failure(format!("the source refused the last of {statements}: {error:?}"));
-            client.batch_execute("ROLLBACK").await.unwrap();
-        }
+        transaction.note_any_failure(run, outcome).await;
         client.batch_execute("SELECT pg_advisory_unlock_all()").await.unwrap();
         sleep(Duration::from_millis(dice.random_range(0..40))).await;
     }
