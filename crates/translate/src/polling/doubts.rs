@@ -44,7 +44,7 @@ pub(super) struct Migration {
     membership: Membership,
     /// The transaction that last wrote its row of `pg_class`, if it has another file.
     rewritten_by: Option<SourceXid>,
-    /// Those that have added or altered its columns.
+    /// Those that have added or altered its columns, or chosen others to identify its rows.
     columns_altered_by: BTreeSet<SourceXid>,
     altered_types: BTreeSet<Oid>,
     is_row_type_held: bool,
@@ -108,11 +108,13 @@ pub(super) fn compare(
         let is_altered =
             |new: &&Attribute| before.column(new.number).is_none_or(|old| old.altered_by != new.altered_by);
         let identity = |it: &TableSchema| (it.altered_by, it.key_oid, it.key_history.index);
+        let columns_altered_by = after.columns.iter().filter(is_altered).map(|it| it.altered_by);
+        let has_other_identity = (&before.key, before.logs_whole_rows) != (&after.key, after.logs_whole_rows);
         Migration {
             oid: after.oid,
             membership,
             rewritten_by: (before.file != after.file).then_some(after.altered_by),
-            columns_altered_by: after.columns.iter().filter(is_altered).map(|it| it.altered_by).collect(),
+            columns_altered_by: columns_altered_by.chain(has_other_identity.then_some(after.altered_by)).collect(),
             altered_types: altered_types(before, &after),
             is_row_type_held: held.contains(&after.oid) || beside.held_row_types.contains(&after.oid),
             may_have_lacked_identity: identity(before) != identity(&after)
@@ -169,6 +171,8 @@ pub(super) fn note(log: &mut Sequencer, tables: &mut Tables, migrations: Vec<Mig
         }
         give_up_if_sender_is_stale(log, tables, oid);
         if may_have_lacked_identity {
+            // Should this count fail too, that is no sign of a broken index.
+            table_mut(log, oid).miscounted_key_file = None;
             tables.recount(log, oid, Sign::Identity);
         }
         log.put_away_columns();

@@ -116,10 +116,13 @@ async fn a_rollback_costs_no_copy_of_a_table_that_only_its_own_job_has_migrated_
 /// Leaves the slot's `restart_lsn` between the statement of a migration and its commit. Returns a job that has
 /// written meanwhile, and is still open.
 async fn straddle(trio: &Trio, migration: &str, write: &str) -> Client {
+    // A session that had yet to look the type up would wait for its migration.
+    let job = trio.postgres.connect().await;
+    sql(&job, &format!("BEGIN; {write}; ROLLBACK")).await;
     let migration = trio.begin(migration).await;
     let altered = &trio.run("SELECT pg_current_wal_insert_lsn()").await[0];
     trio.run("CHECKPOINT").await;
-    let job = trio.begin(write).await;
+    sql(&job, &format!("BEGIN; {write}")).await;
     sql(&migration, "COMMIT").await;
     let has_moved = format!("SELECT restart_lsn >= '{altered}' FROM pg_replication_slots");
     wait_for("the slot to move on", async || {
