@@ -59,6 +59,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [191](191-a-thin-link-again.md) A thin link again: pauses, interruptions and urgent chunks
 - [240](240-values-that-can-grow.md) Stored values that can grow, and reading format 7
 - [241](241-what-the-stream-says-of-a-commit.md) What the stream says of a commit, and where later needs fit
+- [710](710-files-that-must-agree.md) Files that must agree
 
 ## The store
 
@@ -180,6 +181,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [581](581-plans-that-outlast-ddl.md) Plans that outlast DDL on other names
 - [591](591-the-whole-text-parser.md) The whole text parser, and other languages
 - [602](602-checking-queries-and-forwarding.md) Checking an application's queries, and a design for forwarding the rest
+- [730](730-which-errors-a-handler-catches.md) A handler catches only an error that is marked as the source's
 
 ## Memory
 
@@ -299,6 +301,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [610](610-two-tests-that-raced-with-the-decoder.md) Two tests that raced with the decoder
 - [616](616-a-second-look-at-the-new-row-path.md) A second look at workers, open writers, the outrun slot and counts
 - [623](623-faults-at-peak.md) Faults at peak, with the catalog's checkpoint
+- [720](720-one-check-for-every-position.md) One check for every position
+- [721](721-what-counts-as-a-receipt.md) What counts as a standby's receipt
+- [722](722-standbys-that-the-url-does-not-name.md) Standbys that the URL does not name
 
 ## Security
 
@@ -315,6 +320,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [472](472-a-table-in-doubt-stays-off.md) A table in doubt stays off
 - [490](490-login-triggers.md) Login triggers
 - [491](491-revoked-functions-and-closed-schemas.md) Revoked functions and closed schemas
+- [731](731-confirming-the-mirror.md) A statement that reads tables and the catalog waits until the mirror is confirmed
 
 ## Operation
 

@@ -149,6 +149,8 @@ async fn a_copy_loses_an_excluded_column_that_has_taken_a_dropped_ones_name() {
     .await;
     set_orders_aside(&trio).await;
     trio.run("ALTER TABLE orders DROP token; ALTER TABLE orders RENAME next_token TO token").await;
+    // Until the replica hears of that, the first `token` is still to be shown.
+    trio.catch_up(&trio.replica).await;
     trio.decoder.flags.extend(["--exclude-columns", "orders.token"].map(String::from));
     trio.decoder.restart().await;
     let narrowed = wait_for("the copy to be replaced", async || {
