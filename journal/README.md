@@ -301,6 +301,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [610](610-two-tests-that-raced-with-the-decoder.md) Two tests that raced with the decoder
 - [616](616-a-second-look-at-the-new-row-path.md) A second look at workers, open writers, the outrun slot and counts
 - [623](623-faults-at-peak.md) Faults at peak, with the catalog's checkpoint
+- [700](700-when-pgoutput-cannot-be-trusted.md) When `pgoutput` cannot be trusted
 - [720](720-one-check-for-every-position.md) One check for every position
 - [721](721-what-counts-as-a-receipt.md) What counts as a standby's receipt
 - [722](722-standbys-that-the-url-does-not-name.md) Standbys that the URL does not name

@@ -64,14 +64,17 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After a replica restarted amid a migration, its kept copy could not read the altered table](kept-copy-refuses-an-altered-table-after-a-restart.md)
 - Fixed: [Rows were lost if the composite type of their key lost the field that told them apart](key-whose-type-loses-a-field-loses-rows.md)
 - Fixed: [Keys that print alike lost rows](keys-that-print-alike-lose-rows.md)
+- Fixed: [With `pgoutput`, a table that was unlogged, excepted or filtered for a load lost those rows](listing-that-came-and-went-hides-a-load.md)
 - Fixed: [A load with its index switched off lost rows](load-with-its-index-switched-off-loses-rows.md)
 - Fixed: [A voter without `--voters` forked its group, on a disk from when it was alone or on an empty one with `--init`](lone-era-disk-forks-the-group.md)
 - Fixed: [A lone voter took a damaged or missing end of its WAL for a torn write](lone-voter-drops-a-damaged-tail.md)
 - Fixed: [A lone voter on an old disk took writes though its decoders were ahead](lone-voter-on-an-old-disk-answers.md)
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](malformed-copy-input-is-loaded.md)
+- Fixed: [With `pgoutput` before 15.15, 16.11 and 17.7, rows that `MERGE` deleted could stay](merge-deletes-rows-that-have-no-identity.md)
 - Fixed: [Behind an address that moved, the decoder stayed with the old primary, and mixed the two servers](moved-address-leaves-decoder-on-old-primary.md)
 - Fixed: [A slot that somebody had moved on hid a restore, for good](moved-slot-hides-a-restore.md)
 - Fixed: [A slot that was moved by hand could hide a restore, where there was neither a landmark nor WAL to read](moved-slot-hides-a-restore-with-no-wal-to-read.md)
+- Fixed: [With `pgoutput`, after a restart beside a job and a migration, later rows lacked a field](new-sender-misses-half-a-migration.md)
 - Fixed: [One old disk forked three voters, though every `--voters` was right](old-disk-with-the-right-list-leads-alone.md)
 - **Open:** [Removed voters that no other node reaches elect a second leader](old-members-elect-a-second-leader.md)
 - Fixed: [Behind older minor versions of PostgreSQL, a table's rows never arrived or were garbled](old-minor-loses-a-new-tables-rows.md)
@@ -79,6 +82,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An old voter that was added to a restored group mixed the two histories](old-voter-keeps-a-lost-commit.md)
 - Fixed: [An outdated store was removed although its successor lacked a table](outdated-store-goes-while-its-table-does-not-stream.md)
 - Fixed: [An outdated store was deleted with the last copy of lost commits](outdated-store-is-deleted-with-the-lost-commits.md)
+- Fixed: [With `pgoutput`, a partition that became published through an ancestor lost its changes](partition-is-published-with-no-word-to-the-sender.md)
 - **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive if it is installed and dropped between two readings](pgoutput-misses-changes-by-pg-surgery.md)
 - Fixed: [A portal took its snapshot at its first Execute, and so showed its transaction's later writes](portal-takes-its-snapshot-late.md)
 - Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](prepared-savepoint-older-than-the-slot-is-lost.md)
@@ -95,6 +99,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restore of a replica without its checkpoint dropped commits in silence](restore-of-a-replica-without-its-checkpoint-drops-commits.md)
 - Fixed: [Commits were skipped on a standby whose WAL a restored primary had overwritten](restored-primary-overwrites-its-standbys-wal.md)
 - Fixed: [A crash while a transaction with 16,384 or more cuts was being retired could lose a row](retirement-cut-in-two.md)
+- Fixed: [With `pgoutput`, a job that rolled back a savepoint beside a migration lost rows or values](rolled-back-savepoint-loses-a-jobs-later-rows.md)
+- Fixed: [With `pgoutput`, a job that added a column lost its values if another table held its row type](row-type-makes-the-sender-forget-a-new-column.md)
 - Fixed: [A savepoint that had just begun was taken for aborted](savepoint-that-just-begins-is-taken-for-aborted.md)
 - Fixed: [Rows were lost if a unique index that one transaction had switched off by hand later became the key](second-index-that-was-off-becomes-the-key.md)
 - Fixed: [A second kept copy could have older commits than the first, or no readable table](second-kept-copy-is-useless.md)
