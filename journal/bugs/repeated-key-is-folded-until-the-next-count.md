@@ -3,7 +3,7 @@
 **Open.**
 
 - **Kind:** Wrong answers
-- **Workaround:** Rebuild an index that may be corrupt. After an upgrade from format 9, `freshet source recopy` such a table once, or it is never counted.
+- **Workaround:** Rebuild an index that may be corrupt.
 - **Found by:** designing [the count](../460-rows-must-add-up.md).
 - **How it showed:** An index lacked rows from before the first copy. Their keys were inserted again, and for up to two seconds
   the replica answered with one row for each. A replica counts in 2% of a core, so large tables make that longer.

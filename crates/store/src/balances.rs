@@ -32,7 +32,7 @@ const UNREADABLE: Malformed = Malformed("a table's balance does not decode");
 /// What is known of whether a table's rows add up. The numbers are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    /// Its copy is under way, so they need not.
+    /// Its copy or the source's count is under way, so they need not.
     Filling = 0,
     /// It has been copied. Nobody may read it before a count.
     Uncounted = 1,
@@ -40,7 +40,7 @@ pub enum Standing {
     Counted = 2,
     /// It has been written since the last count. Writes are blind, so even an update may have added a row.
     Written = 3,
-    /// The same, and the index of its key has changed. It is counted next.
+    /// The same, and the index of its key has changed, or the source has just counted it. It is counted next.
     Suspect = 4,
     /// They do not. Nobody may read it.
     Wrong = 5,
@@ -207,6 +207,8 @@ impl Balances {
             let standing = match account.balance.standing {
                 Standing::Wrong => Standing::Wrong,
                 _ if !adds_up => Standing::Wrong,
+                // The count is from before the balance was opened again.
+                Standing::Filling => Standing::Filling,
                 _ if account.written_at <= lsn => Standing::Counted,
                 Standing::Suspect if lsn < account.suspected_at => Standing::Suspect,
                 _ => Standing::Written,
@@ -263,7 +265,13 @@ impl Accounts {
                 self.by_table.insert(table, Account::new(Balance { rows: 0, standing }, at));
                 self.set(table, standing);
             }
+            (Entry::Reopen | Entry::Compare, Some(account)) if account.balance.standing == Standing::Wrong => {}
+            (Entry::Reopen, _) => self.enter(table, Entry::Open { is_filling: true }, at),
             (_, None) => {}
+            (Entry::Compare, Some(account)) => {
+                (account.written_at, account.suspected_at) = (at, at);
+                self.set(table, Standing::Suspect);
+            }
             (Entry::Add(net), _) => self.add(table, net, at),
             (Entry::Copied { .. }, _) => self.set(table, Standing::Uncounted),
             // Without a write no key can have been repeated.

@@ -130,6 +130,14 @@ pub struct Replicated {
     pub copy_awaits_all_writers: bool,
     #[serde(default)]
     pub migrations: Option<Box<Migrations>>,
+    /// How many extensions the source had made when its rows were last copied or counted. With
+    /// any other number, or none, it is due for [a count](crate::copies::Counts::next_due).
+    #[serde(default)]
+    pub counted_after: Option<u64>,
+    /// It has no key, and a polled catalog has shown it with another file. Unless the stream brings a
+    /// `TRUNCATE` before its transition ends, that [may have been `CLUSTER`](crate::clustering).
+    #[serde(default)]
+    pub awaits_truncation: bool,
 }
 
 /// What the replicas hold of a table.
@@ -231,6 +239,8 @@ impl Replicated {
             distrusted_key_file: None,
             copy_awaits_all_writers: false,
             migrations: None,
+            counted_after: None,
+            awaits_truncation: false,
         }
     }
 

@@ -11,6 +11,12 @@
 //! marked and no index's row has changed or gone. After any other, readers wait for a
 //! [count](crate::copies::RangedCopy::recount), and a replica that has more rows asks for a copy.
 //! That costs the source one scan of the table, and sends no rows.
+//!
+//! An index that is made, used and dropped at once leaves no mark. But it is sound, so only the second
+//! loss can follow, and `VACUUM FULL` runs in no transaction that writes. So readers also wait if the
+//! transaction that has rewritten a table has written it. A polled catalog only hints at who that was,
+//! so there every rewrite is also counted [in the background](crate::copies::Counts::next_due). A
+//! table with no key has no count: it is copied, unless the stream explains the new file by a `TRUNCATE`.
 
 use rustc_hash::FxHashMap;
 
@@ -41,6 +47,14 @@ impl Sign {
     }
 }
 
+/// The tables among these `objects` that keep their rows in another file than the `known` one.
+pub(crate) fn rewritten<'a>(known: &'a Catalog, objects: &'a [Object]) -> impl Iterator<Item = &'a TableSchema> {
+    objects.iter().filter_map(|object| {
+        let Object::Table { schema, rows: RowsAfter::Kept } = object else { return None };
+        known.tables.get(&schema.oid).filter(|table| table.schema.file != schema.file).map(|_| &**schema)
+    })
+}
+
 /// The tables that must be counted once a change of these `objects` has been applied to the `known` ones.
 pub(crate) fn tables_to_count(known: &Catalog, objects: &[Object], place: &Place) -> Vec<(Oid, Sign)> {
     let may_be_truncation = matches!(place, Place::Between { .. });
@@ -57,7 +71,7 @@ pub(crate) fn tables_to_count(known: &Catalog, objects: &[Object], place: &Place
             // A count that is under way may have read the former file.
             RowsAfter::Kept => table.filter(|table| table.schema.file != schema.file)?.is_being_recounted(),
             // `VACUUM FULL` runs in no transaction that loads a table.
-            RowsAfter::Follow(rows) if rows.is_moved => has_key,
+            RowsAfter::Follow(rows) if rows.is_moved => true,
             _ => return None,
         };
         let before = table.map_or(&none, |table| &table.access_paths.clustering);
@@ -67,7 +81,7 @@ pub(crate) fn tables_to_count(known: &Catalog, objects: &[Object], place: &Place
         if is_due || has_other_key || before.may_have_run_until(later) {
             return Some((schema.oid, Sign::Other));
         }
-        // A table with no key is copied instead, and a `TRUNCATE` could not call that off.
+        // A table with no key is copied instead, so it first awaits a `TRUNCATE`.
         ((has_key || !may_be_truncation) && before.loses_an_index_until(later)).then_some((schema.oid, Sign::LostIndex))
     };
     objects.iter().filter_map(to_count).collect()

@@ -57,6 +57,8 @@ pub struct Tables {
     pub may_await_sender: bool,
     /// Why this session has begun each [recount](clustering).
     recounts: FxHashMap<Oid, Sign>,
+    /// The tables whose rows have been kept through a rewrite, by the transaction that may have made it.
+    rewrites: FxHashMap<SourceXid, Vec<Oid>>,
     /// The files that this session has seen created, and into which no commit has put a row, with their tables' ids.
     pub(super) empty_files: FxHashMap<FileId, TableId>,
     /// The tables that the committing transaction has given a key, under a lock that kept writers out.
@@ -98,6 +100,7 @@ impl Default for Tables {
             sender: LogicalSender::default(),
             may_await_sender: false,
             recounts: FxHashMap::default(),
+            rewrites: FxHashMap::default(),
             empty_files: FxHashMap::default(),
             keyed_under_lock: FxHashSet::default(),
             unfit_for_ranges: FxHashSet::default(),
@@ -131,11 +134,40 @@ impl Tables {
                     landmark.into_iter().for_each(|landmark| log.expect_landmark(landmark));
                     self.admit_lack_of_tables(log, until);
                 }
+                let rewritten = clustering::rewritten(log.catalog(), &objects).map(|it| (it.oid, it.altered_by));
+                for (oid, writer) in Vec::from_iter(rewritten) {
+                    self.rewrites.entry(writer).or_default().push(oid);
+                    let table = table_mut(log, oid);
+                    (table.counted_after, table.awaits_truncation) = (None, table.schema.key.is_empty());
+                }
                 self.begin_change(log, objects, until);
             }
             Place::InTransaction { .. } => self.change_at_once(log, objects),
         }
         clustered.into_iter().for_each(|(oid, sign)| self.recount(log, oid, sign));
+    }
+
+    /// Notes the tables that the committing transaction `xid` rewrites by a change of these `objects`.
+    pub(super) fn note_rewrites(&mut self, log: &Sequencer, objects: &[Object], xid: SourceXid) {
+        for schema in clustering::rewritten(log.catalog(), objects) {
+            self.rewrites.entry(xid).or_default().push(schema.oid);
+        }
+    }
+
+    /// Has each table counted that the committing transaction has both written and [rewritten](clustering).
+    #[inline]
+    pub(super) fn count_own_rewrites(&mut self, log: &mut Sequencer, committing: &Transaction) {
+        if self.rewrites.is_empty() {
+            return;
+        }
+        for oid in self.rewrites.remove(&committing.id).unwrap_or_default() {
+            if log.catalog().tables.get(&oid).is_some_and(|table| committing.has_written(table.id)) {
+                self.recount(log, oid, Sign::Other);
+            }
+        }
+        if self.is_settled() {
+            self.rewrites.clear();
+        }
     }
 
     /// Keeps readers from a table that [may have lost rows](clustering) until the source has counted it.
@@ -145,6 +177,7 @@ impl Tables {
         if has_rows && !table.schema.key.is_empty() {
             table.rows = Rows::Stale(format!("{}, so its rows must be counted", sign.reason()));
             table.filling = Some(Filling::InRanges(RangedCopy::recount().into()));
+            table.counted_after = Some(self.counts.extensions_made);
             self.recounts.insert(oid, sign);
             self.counts.end(oid);
             self.has_news = true;
@@ -161,7 +194,7 @@ impl Tables {
         if sign != Sign::LostIndex {
             return self.recount(log, oid, sign);
         }
-        (table.rows, table.filling) = (Rows::Current, None);
+        (table.rows, table.filling, table.counted_after) = (Rows::Current, None, None);
         self.counts.end(oid);
         self.has_news = true;
     }
@@ -384,6 +417,12 @@ impl Tables {
                 let from = table.transition.take().and_then(|transition| transition.from);
                 // Its readers must forget the labels that it had.
                 table.version += 1;
+                if std::mem::take(&mut table.awaits_truncation)
+                    && (table.rows == Rows::Current || table.filling.is_some())
+                {
+                    self.recopy(log, oid, Sign::Other.reason().into());
+                    continue;
+                }
                 // Being published is no news about a new table.
                 if from.is_none_or(|from| from.can_stream() || from.obstacle != table.schema.obstacle) {
                     report(table);
@@ -471,6 +510,7 @@ impl Tables {
     /// Tells each copy of a table that the transaction has written. One starts again if it may have its rows twice.
     pub(super) fn check_copies(&mut self, log: &mut Sequencer, committing: &mut Transaction, commit_start: Lsn) {
         let was_streamed = committing.commit_start.replace(commit_start).is_none();
+        self.counts.discount_in_background(log, committing, commit_start);
         for &oid in &committing.written {
             if let Some(table) = log.catalog().tables.get(&oid).filter(|table| !table.schema.key.is_empty())
                 && let Some(copy) = table.ranged_copy()
@@ -550,6 +590,7 @@ impl Tables {
         let id = self.coming_copies.remove(&oid).unwrap_or_else(|| log.new_table_id());
         let table = table_mut(log, oid);
         (table.id, table.filling) = (id, None);
+        (table.counted_after, table.awaits_truncation) = (Some(self.counts.extensions_made), false);
         table.missing.clear();
         table.former_labels.clear();
         table.written_parts = Default::default();

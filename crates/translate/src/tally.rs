@@ -62,6 +62,11 @@ impl Tally {
         [&self.totals, &nets(pending)].into_iter().filter_map(|nets| nets.get(&table)).sum()
     }
 
+    /// Whether the changes so far, or those that are still `pending`, write this table.
+    pub fn has(&self, table: TableId, pending: &[u8]) -> bool {
+        self.totals.contains_key(&table) || nets(pending).contains_key(&table)
+    }
+
     /// What replicas must be told just after the commit.
     pub fn entries(&self) -> Vec<(TableId, Entry)> {
         self.totals.iter().map(|(&table, &net)| (table, Entry::Add(net))).collect()

@@ -27,7 +27,7 @@ pub const TABLE: TableId = SourcePosition::TABLE;
 const BALANCE: u8 = 5;
 const ENTRIES: u8 = 6;
 
-/// What a decoder says of one table's balance. All but `Open` mean nothing for a table that has
+/// What a decoder says of one table's balance. All but `Open` and `Reopen` mean nothing for a table that has
 /// none, such as one that format 9 copied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
@@ -42,6 +42,10 @@ pub enum Entry {
     Recount,
     /// The table's id is no longer in use.
     Close,
+    /// The balance is zero, and need not add up until `Compare`. The table goes on answering.
+    Reopen,
+    /// The balance has the source's count, against which the table is to be counted next.
+    Compare,
 }
 
 /// By how many rows a change makes a table with a key grow.

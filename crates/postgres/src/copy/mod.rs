@@ -220,10 +220,9 @@ async fn copy(work: &Arc<Work>, reader: &mut Reader<'_>, targets: Vec<Target>, r
         target.owner = owners.get(&target.schema.oid).cloned();
         let is_first_piece = work.site.session.is_some() && matches!(target.extent, Extent::Table | Extent::Measure);
         if is_first_piece && reader.begun.may_have_other_scans {
-            target.is_only_planned = true;
-            let checked = reader.check_plan(&target).await?;
-            target.is_only_planned = false;
-            if let Err(failure) = checked {
+            let (owner, patience) = (target.owner.clone(), target.patience);
+            let planned = Target { owner, patience, ..Target::planned(target.id, target.schema.clone()) };
+            if let Err(failure) = reader.check_plan(&planned).await? {
                 work.fail(&target, failure).await;
                 continue;
             }

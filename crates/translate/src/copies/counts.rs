@@ -8,8 +8,8 @@
 //! the balance becomes 0       +3, and −3 at once        +2                     + the count
 //! ```
 
-use freshet_types::Lsn;
 use freshet_types::balance::Entry;
+use freshet_types::{Lsn, TableId};
 use rustc_hash::FxHashMap;
 
 use crate::pgoutput::Oid;
@@ -19,28 +19,43 @@ use crate::transaction::Transaction;
 
 /// The snapshots of the counts that are under way.
 #[derive(Default)]
-pub struct Counts(FxHashMap<Oid, CopySnapshot>);
+pub struct Counts {
+    pub(super) snapshots: FxHashMap<Oid, CopySnapshot>,
+    pub(super) background: Option<BackgroundCount>,
+    /// How many extensions the source has made, by its statistics, if one could change rows unseen.
+    pub extensions_made: u64,
+}
+
+/// The count that is under way [beside a table's readers](super::background).
+#[derive(Clone, Copy)]
+pub(super) struct BackgroundCount {
+    pub oid: Oid,
+    pub id: TableId,
+    pub file: Option<u32>,
+    pub extensions_made: u64,
+}
 
 impl Counts {
     /// The snapshot must see every commit that has gone by.
     pub(crate) fn begin(&mut self, log: &mut Sequencer, oid: Oid, snapshot: CopySnapshot) {
         log.commit_entries(&[(log.catalog().tables[&oid].id, Entry::Open { is_filling: true })]);
-        self.0.insert(oid, snapshot);
+        self.snapshots.insert(oid, snapshot);
     }
 
     /// Whether the table's count is under way, and can still be used.
     pub fn has(&self, oid: Oid) -> bool {
-        self.0.contains_key(&oid)
+        self.snapshots.contains_key(&oid)
     }
 
     pub(crate) fn end(&mut self, oid: Oid) {
-        self.0.remove(&oid);
+        self.snapshots.remove(&oid);
+        self.background.take_if(|count| count.oid == oid);
     }
 
     /// Takes a committing transaction's rows off the balance of a table whose count has them. If a
     /// standby's snapshot does not tell, the count is void.
     pub(crate) fn discount(&mut self, log: &mut Sequencer, oid: Oid, committing: &Transaction, commit_start: Lsn) {
-        let Some(snapshot) = self.0.get(&oid) else { return };
+        let Some(snapshot) = self.snapshots.get(&oid) else { return };
         let (id, sees) = (log.catalog().tables[&oid].id, snapshot.sees(committing.id, commit_start..=commit_start));
         let net = if sees == Some(false) { 0 } else { committing.net_rows(id) };
         match sees {

@@ -10,6 +10,7 @@
 //! The first copy and a fresh copy are [just that, for every table](all).
 
 mod all;
+mod background;
 mod counts;
 mod filling;
 mod ranged;

@@ -9,6 +9,7 @@
 //! This module decides what is read when. [`queue`] has the tables, and [`piece`] what has yet to
 //! be kept. A session that ends loses only the latter.
 
+mod background;
 mod pace;
 mod piece;
 mod queue;
@@ -18,6 +19,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
 
+use background::Background;
 use freshet_net::status::CopyProgress;
 use freshet_translate::Translator;
 use freshet_translate::copies::Extent;
@@ -54,6 +56,7 @@ pub(super) struct TableCopies<'a> {
     mailbox: &'a Mailbox,
     queue: Queue,
     pieces: VecDeque<Piece>,
+    background: Background,
     /// Tables whose one snapshot has been kept. Each is whole once no transaction holds rows for it.
     ending: BTreeMap<Oid, Member>,
     /// Since when each table has had only failures.
@@ -68,8 +71,8 @@ pub(super) struct TableCopies<'a> {
     moved_at: Instant,
 }
 
-/// What a piece has read, with that piece's place among those under way.
-pub(super) struct Arrival(usize, Result<Copied>);
+/// What a piece has read, with that piece's place among those under way. The count in the background has none.
+pub(super) struct Arrival(Option<usize>, Result<Copied>);
 
 impl<'a> TableCopies<'a> {
     pub fn new(site: Site, mailbox: &'a Mailbox) -> TableCopies<'a> {
@@ -79,6 +82,7 @@ impl<'a> TableCopies<'a> {
             mailbox,
             queue: Queue::new(),
             pieces,
+            background: Background::default(),
             ending,
             troubled,
             idle,
@@ -96,10 +100,11 @@ impl<'a> TableCopies<'a> {
         let read = poll_fn(|context| {
             for (place, piece) in self.pieces.iter_mut().enumerate() {
                 if let Some(Poll::Ready(copied)) = piece.reading.as_mut().map(|it| it.copier.poll_next(context)) {
-                    return Poll::Ready(Arrival(place, copied));
+                    return Poll::Ready(Arrival(Some(place), copied));
                 }
             }
-            Poll::Pending
+            let counted = self.background.reading().map_or(Poll::Pending, |it| it.copier.poll_next(context));
+            counted.map(|counted| Arrival(None, counted))
         });
         tokio::select! {
             read = read => Some(read),
@@ -109,6 +114,7 @@ impl<'a> TableCopies<'a> {
 
     /// Takes what [`TableCopies::next`] has returned. Nothing may have been tended in between.
     pub async fn take(&mut self, Arrival(place, copied): Arrival, translator: &mut Translator) {
+        let Some(place) = place else { return self.take_counted(copied, translator).await };
         let piece = &mut self.pieces[place];
         match copied {
             Ok(Copied::Measured(measure, file_bytes)) => (piece.measure, piece.file_bytes) = (measure, file_bytes),
@@ -177,12 +183,14 @@ impl<'a> TableCopies<'a> {
         sql: &mut Connection,
         is_awaited: IsAwaited<'_>,
     ) -> Result<()> {
+        self.background.watch_extensions(translator, sql).await?;
         self.keep_pieces(translator);
         self.has_news |= self.queue.tend(translator, sql, &self.site.source, is_awaited).await?;
         if std::mem::take(&mut self.has_news) {
             self.start_pieces(translator).await;
             translator.log.try_to_finish_copy_of_all();
         }
+        self.tend_count(translator).await;
         let catalog = translator.log.catalog();
         if catalog.copy_of_all.is_some() {
             if self.pieces.iter().any(|piece| piece.kept_at.is_some() && piece.failure.is_none()) {

@@ -25,9 +25,27 @@ async fn with_pgoutput_a_row_that_pg_surgery_removes_is_gone() {
     trio.assert_returns("orders").await;
 }
 
+/// Waits until the replica has as many rows of the table as the source, and compares them.
+async fn assert_comes_to_agree(trio: &Trio, table: &str) {
+    let count = format!("SELECT count(*) FROM {table}");
+    wait_for_answer(&trio.replica, &count, &trio.run(&count).await[0]).await;
+    trio.assert_returns(table).await;
+}
+
 #[tokio::test]
-async fn so_it_is_if_pg_surgery_has_come_and_gone_unseen() {
+async fn so_it_is_after_a_count_if_pg_surgery_has_come_and_gone_unseen() {
+    let mut trio = before_surgery().await;
+    trio.decoder.kill();
+    trio.run(&format!("{SURGERY}; DROP EXTENSION pg_surgery")).await;
+    trio.decoder.start();
+    assert_comes_to_agree(&trio, "orders").await;
+}
+
+#[tokio::test]
+async fn and_in_a_table_with_no_key_too() {
     let trio = before_surgery().await;
+    trio.run("ALTER TABLE orders REPLICA IDENTITY FULL, DROP CONSTRAINT orders_pkey").await;
+    trio.assert_returns("orders").await;
     trio.run(&format!("{SURGERY}; DROP EXTENSION pg_surgery")).await;
     let shows = Shows::Saying("a row of orders differs");
     expect_failure("pgoutput-misses-changes-by-pg-surgery", shows, trio.assert_returns("orders")).await;
@@ -141,7 +159,9 @@ async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
     let others = "CREATE TABLE unmarked (LIKE orders INCLUDING ALL); CREATE INDEX by_note ON unmarked (note);
         CREATE TABLE reloaded (LIKE orders INCLUDING ALL);
         CREATE TABLE unindexed (LIKE orders INCLUDING ALL); CREATE INDEX passing ON unindexed (note);
-        CREATE TABLE keyless (LIKE orders); ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX by_id ON keyless (id);";
+        CREATE TABLE keyless (LIKE orders); ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX by_id ON keyless (id);
+        CREATE TABLE fleeting (LIKE orders INCLUDING ALL);
+        CREATE TABLE bare (LIKE orders); ALTER TABLE bare REPLICA IDENTITY FULL; CREATE INDEX gone ON bare (id);";
     let trio = Trio::start(&format!("{ORDERS} {others} INSERT INTO orders VALUES (0)")).await;
     if reads_wal() {
         wait_for_log(&trio.decoder, "from the WAL from now on").await;
@@ -152,6 +172,9 @@ async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
         ("reloaded", "TRUNCATE reloaded", "reloaded_pkey", "INSERT INTO reloaded VALUES (11)"),
         ("unindexed", "", "passing", "DROP INDEX passing"),
         ("keyless", "", "by_id", ""),
+        ("fleeting", "CREATE INDEX brief ON fleeting (note)", "brief", "DROP INDEX brief"),
+        ("bare", "", "gone", "DROP INDEX gone"),
+        ("bare", "CREATE INDEX brief ON bare (note)", "brief", "DROP INDEX brief"),
     ] {
         trio.assert_returns(table).await;
         trio.run(&format!(
@@ -165,6 +188,46 @@ async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
         assert_eq!(first_answer, trio.run(&count).await, "the number of rows in {table}");
         trio.assert_same(table).await;
     }
+}
+
+/// A polled catalog shows nothing but a `TRUNCATE`, or a rewrite by a subtransaction.
+#[tokio::test]
+async fn so_they_do_after_a_count_in_the_background_if_the_cluster_has_left_no_sign() {
+    let trio = Trio::start_with(&format!("{ORDERS} CREATE TABLE nested (LIKE orders INCLUDING ALL)"), &PGOUTPUT).await;
+    trio.assert_returns("orders").await;
+    for (table, before) in [("orders", "TRUNCATE orders"), ("nested", "SAVEPOINT outermost")] {
+        trio.run(&format!(
+            "BEGIN; {before}; INSERT INTO {table} SELECT generate_series(1, 10);
+             SAVEPOINT edit; UPDATE {table} SET note = 'undone' WHERE id < 5; ROLLBACK TO edit;
+             CREATE INDEX brief ON {table} (note); CLUSTER {table} USING brief; DROP INDEX brief; COMMIT"
+        ))
+        .await;
+        assert_comes_to_agree(&trio, table).await;
+    }
+}
+
+/// Some of the writes commit before the count's snapshot, and some after it.
+#[tokio::test]
+async fn a_count_in_the_background_that_agrees_costs_no_copy() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {}", many_orders(1)), &PGOUTPUT).await;
+    trio.decoder.variables.push(("FRESHET_LOG", "info,freshet_postgres::session::table_copies=debug".into()));
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    let writer = trio.postgres.connect().await;
+    sql(&writer, "VACUUM FULL orders").await;
+    let mut id = 0;
+    while !trio.decoder.log().contains("in the background") {
+        id += 1;
+        sql(
+            &writer,
+            &format!("INSERT INTO orders VALUES (-{id}), ({id} + 500000); DELETE FROM orders WHERE id = {id}"),
+        )
+        .await;
+        assert!(id < 400_000, "the table is never counted");
+    }
+    // A reader of so small a table waits for the replica's own count.
+    trio.assert_returns("orders").await;
+    assert_eq!(trio.copies_of("orders"), 0);
 }
 
 #[tokio::test]
