@@ -5,6 +5,7 @@
 
 mod budget;
 mod chain;
+mod failure_logs;
 mod front_end;
 mod group;
 pub mod link;
@@ -15,6 +16,7 @@ mod node;
 mod open_bugs;
 mod pair;
 mod patience;
+mod pooler;
 mod ports;
 mod postgres;
 pub mod proxy;
@@ -32,6 +34,7 @@ pub use node::Node;
 pub use open_bugs::{Shows, expect_failure, within};
 pub use pair::{LEAST_REPLICA, Pair, assert_right_or_refused, rows_or_refusal};
 pub use patience::{in_fair_time, promptly};
+pub use pooler::Pooler;
 pub use ports::Ports;
 pub use postgres::Postgres;
 pub use relay::Relay;
