@@ -25,6 +25,7 @@ mod spool;
 mod spool_table;
 mod start;
 mod stream;
+mod synced_spools;
 mod traces;
 mod trouble;
 pub mod verify;

@@ -42,9 +42,29 @@ pub(crate) struct SpoolTable {
     /// Aborted or dropped, and waiting for a checkpoint that no longer lists them.
     pub discarded: Vec<Arc<Spool>>,
     /// See [`SpoolTable::spooled`].
-    spooled: Lsn,
-    /// A later `Running` record: its position, and how far it says that each spool goes.
+    spooled: Completeness,
+    /// See [`SpoolTable::synced`].
+    synced: Completeness,
+}
+
+/// How far the open transactions' spools are known to be complete, by the commit log's `Running` records.
+#[derive(Default)]
+struct Completeness {
+    through: Lsn,
+    /// A later record: its position, and how far it says that each spool goes.
     awaited: Option<(Lsn, BTreeMap<Xid, Lsn>)>,
+}
+
+impl Completeness {
+    /// `held` says how far a spool goes here.
+    fn advance(mut self, table: &SpoolTable, held: impl Fn(&Spool) -> Lsn) -> Completeness {
+        if let Some((at, logged)) = &self.awaited
+            && table.unfinished(*at).all(|it| logged.get(&it.xid()).is_none_or(|&end| held(it) >= end))
+        {
+            (self.through, self.awaited) = (*at, None);
+        }
+        self
+    }
 }
 
 #[derive(Clone)]
@@ -81,8 +101,8 @@ pub(crate) struct Needs {
 
 impl SpoolTable {
     pub fn new(received: Lsn, floor: Lsn) -> SpoolTable {
-        let (open, committed, discarded) = Default::default();
-        SpoolTable { received, floor, open, committed, discarded, spooled: Lsn::ZERO, awaited: None }
+        let (open, committed, discarded, spooled, synced) = Default::default();
+        SpoolTable { received, floor, open, committed, discarded, spooled, synced }
     }
 
     /// The transaction's spool, which is made if it is new. `None` if it has ended and is gone.
@@ -117,17 +137,23 @@ impl SpoolTable {
     }
 
     pub fn note_running(&mut self, at: Lsn, open: &[(Xid, Progress)]) {
-        self.awaited.get_or_insert_with(|| (at, open.iter().map(|(xid, logged)| (*xid, logged.through)).collect()));
+        // A spool that has no record yet is never synced.
+        let written = || open.iter().filter(|(xid, logged)| logged.through > xid.0);
+        for Completeness { awaited, .. } in [&mut self.spooled, &mut self.synced] {
+            awaited.get_or_insert_with(|| (at, written().map(|(xid, logged)| (*xid, logged.through)).collect()));
+        }
     }
 
     /// A position at which the spools of all open transactions are known to have been complete.
     pub fn spooled(&mut self) -> Lsn {
-        if let Some((at, logged)) = &self.awaited
-            && self.unfinished(*at).all(|it| logged.get(&it.xid()).is_none_or(|&end| it.progress().through >= end))
-        {
-            (self.spooled, self.awaited) = (*at, None);
-        }
-        self.spooled
+        self.spooled = std::mem::take(&mut self.spooled).advance(self, |spool| spool.progress().through);
+        self.spooled.through
+    }
+
+    /// A position up to which the spools of all open transactions are on the disk.
+    pub fn synced(&mut self) -> Lsn {
+        self.synced = std::mem::take(&mut self.synced).advance(self, Spool::synced);
+        self.synced.through
     }
 
     /// How far the commit log goes before a commit whose spool is still arriving.

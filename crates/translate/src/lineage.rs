@@ -4,12 +4,13 @@
 //! Invariant: it is kept until the rows are disowned, or a fresh copy is whole. Each change of the catalog that has ended
 //! on the replicas, and each copy that they show, lies before its landmark.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::{CommitRecord, Lsn, SourcePosition};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::pgoutput::{Oid, SourceXid};
+use super::schema::FileId;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Lineage {
@@ -29,9 +30,23 @@ pub struct Lineage {
     /// The open transactions that a physical slot no longer waits for, each with its start in the WAL.
     #[serde(default)]
     pub outrun_jobs: BTreeMap<SourceXid, Lsn>,
+    /// What each of those has written. One that is missing here may have written anything.
+    #[serde(default)]
+    pub outrun_writes: BTreeMap<SourceXid, OutrunWrites>,
 }
 
-/// Fields are stored by their places. The last two are left out while both are empty, so that earlier
+/// What an open transaction has done in WAL that the slot may no longer hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutrunWrites {
+    /// This is all, up to here in the source's WAL.
+    pub through: Lsn,
+    /// The latest id of the transaction and its subtransactions.
+    pub latest_xid: SourceXid,
+    /// `None` if they were too many.
+    pub files: Option<BTreeSet<FileId>>,
+}
+
+/// Fields are stored by their places. The last ones are left out while they are empty, so that earlier
 /// releases' patches find the bytes that they were made for.
 impl Serialize for Lineage {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -44,11 +59,17 @@ impl Serialize for Lineage {
             waymark,
             newest_judged,
             outrun_jobs,
+            outrun_writes,
         } = self;
         if newest_judged.is_none() && outrun_jobs.is_empty() {
             return (database, server_start, landmark, spare_landmark, coming_landmarks, waymark).serialize(to);
         }
-        (database, server_start, landmark, spare_landmark, coming_landmarks, waymark, newest_judged, outrun_jobs)
+        let (spare, coming) = (spare_landmark, coming_landmarks);
+        if outrun_writes.is_empty() {
+            return (database, server_start, landmark, spare, coming, waymark, newest_judged, outrun_jobs)
+                .serialize(to);
+        }
+        (database, server_start, landmark, spare, coming, waymark, newest_judged, outrun_jobs, outrun_writes)
             .serialize(to)
     }
 }
@@ -56,7 +77,7 @@ impl Serialize for Lineage {
 impl Lineage {
     /// For rows that all lie before the landmark.
     pub fn new(database: Oid, server_start: String, landmark: Landmark) -> Lineage {
-        let (spare_landmark, coming_landmarks, waymark, newest_judged, outrun_jobs) = Default::default();
+        let (spare_landmark, coming_landmarks, waymark, newest_judged, outrun_jobs, outrun_writes) = Default::default();
         Lineage {
             database,
             server_start,
@@ -66,6 +87,7 @@ impl Lineage {
             waymark,
             newest_judged,
             outrun_jobs,
+            outrun_writes,
         }
     }
 

@@ -134,7 +134,7 @@ pub struct Bookmark {
 }
 
 impl Bookmark {
-    /// Only so many of a stream's last positions are searched for bookmarks.
+    /// Only so many of a spool's last positions are searched for bookmarks.
     pub const SOUGHT_WITHIN: u64 = 512 << 20;
 }
 

@@ -204,6 +204,7 @@ mod tests {
                 spare_landmark: spare.filter(|&spare| spare > main).map(landmark),
                 coming_landmarks: Vec::new(),
                 outrun_jobs: Default::default(),
+                outrun_writes: Default::default(),
                 waymark: waymark.map(|end| Waymark { start: Lsn(end - 1), end: Lsn(end), time: 1 }),
             })
         })

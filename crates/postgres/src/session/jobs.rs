@@ -1,8 +1,12 @@
 //! Which of the source's transactions may have spools here. A decoder whose disk is full runs no session, and asks the source
 //! about these instead, and about the subtransactions that wrote their last rows: a rollback to a savepoint voids those first.
 
-use freshet_translate::Translator;
+use std::collections::BTreeMap;
+
+use freshet_stream::Stream;
 use freshet_translate::pgoutput::SourceXid;
+use freshet_translate::{ResumingJobs, Spill, Spilled, Translator};
+use freshet_types::{Bookmark, Fault, Lsn, Xid};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tracing::info;
@@ -19,6 +23,12 @@ const ENDED_KEPT: usize = 1024;
 pub(crate) struct Jobs {
     whole: Mutex<Seen>,
     writers: Mutex<Seen>,
+    /// Those that the last session left in its bookmarks, until this one takes them up.
+    pub(super) states: Mutex<BTreeMap<Xid, Spilled>>,
+    /// Every node has synced their spools up to this position of the stream.
+    pub synced: Mutex<Lsn>,
+    /// Those that the slot has outrun, and that this session could not resume.
+    pub(super) lost: Mutex<Vec<SourceXid>>,
 }
 
 #[derive(Default)]
@@ -42,6 +52,31 @@ impl Seen {
 }
 
 impl Jobs {
+    /// Finds the bookmarks from which a new session may go on. The jobs' states are put away until it does.
+    pub fn find_bookmarks(&self, stream: &Stream, spill: &Spill) -> Result<Vec<Bookmark>, Fault> {
+        let (mut bookmarks, mut states) = (Vec::new(), BTreeMap::new());
+        for bookmark in stream.bookmarks() {
+            let mut bookmark = bookmark?;
+            let xid = bookmark.xid;
+            let state = ResumingJobs::put_away(&mut bookmark, |end| stream.bookmark_ending(xid, end), spill)?;
+            states.extend(state.map(|state| (xid, state)));
+            bookmarks.push(bookmark);
+        }
+        *self.states.lock() = states;
+        Ok(bookmarks)
+    }
+
+    /// In plain words, that some will cost a copy, if any will.
+    pub fn lost_in_words(&self) -> Option<String> {
+        let lost = self.lost.lock();
+        let (first, others) = lost.split_first()?;
+        let others = if others.is_empty() { String::new() } else { format!(", like {} more,", others.len()) };
+        Some(format!(
+            "the source's open transaction {first}{others} could not be resumed, and the slot has moved past its start; \
+             if it commits, the tables that it has written will be copied"
+        ))
+    }
+
     /// Call this at least once for each frame that fills, and whenever something has been spilled.
     pub(super) async fn look(&self, translator: &mut Translator, sql: &mut Connection) -> Result<()> {
         let old = translator.take_old_jobs();

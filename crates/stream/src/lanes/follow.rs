@@ -239,7 +239,7 @@ async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer
             biased;
             () = sleep_until(pinged + PING_INTERVAL) => {
                 pinged = Instant::now();
-                Message::Ping
+                Message::Position(stream.spool_table().synced())
             }
             () = yield_now(), if has_room && !aside.is_empty() => {
                 aside.take()?.map_or(Ok(()), |(xid, frame)| append(xid, frame))?;

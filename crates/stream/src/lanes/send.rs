@@ -110,6 +110,7 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &m
     while_served(stream, async {
         await_tip(tip, stream.watch_released(), |tip| stream.compare(tip), &mut link.sender).await?;
         let mut pieces = Splitter::new(Feed::new(stream, holdings, FeedScope::All));
+        let lane = stream.0.synced_spools.lock().begin_lane();
         let mut spools = stream.watch_spools();
         let (mut window, mut pinged) = (Window::new(), Instant::now());
         loop {
@@ -128,11 +129,11 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &m
             }
             tokio::select! {
                 biased;
-                message = link.receiver.receive(SILENCE_MAX) => {
-                    if let Message::Receipt = message? {
-                        window.on_receipt(Instant::now());
-                    }
-                }
+                message = link.receiver.receive(SILENCE_MAX) => match message? {
+                    Message::Receipt => window.on_receipt(Instant::now()),
+                    Message::Position(synced) => stream.0.synced_spools.lock().note(lane, synced),
+                    _ => {}
+                },
                 () = sleep_until(pinged + PING_INTERVAL) => {
                     pinged = Instant::now();
                     link.sender.send(&Message::Ping).await?;

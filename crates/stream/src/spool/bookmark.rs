@@ -4,35 +4,42 @@
 
 use std::ops::Range;
 
-use freshet_types::{Bookmark, Fault, Lsn, Record};
+use freshet_types::{Bookmark, Fault, Lsn, Record, Xid};
 
 use super::Spool;
 use crate::Stream;
 
 impl Stream {
-    /// Each open transaction's last bookmark that no cut has voided, up to `bytes_max` in all.
+    /// Each open transaction's last bookmark that no cut has voided. They are read one at a time.
     ///
     /// Only those of the commit log's last term count. Its session may have cut an earlier term's on
     /// the replicas, with a chunk that a crash has since taken from us.
-    pub fn bookmarks(&self, mut bytes_max: usize) -> Result<Vec<Bookmark>, Fault> {
-        let (end, mut found) = (self.received(), Vec::new());
-        let Some(term) = self.tip_at(end).term else { return Ok(found) };
-        let within = term.start.max(Lsn(end.0.saturating_sub(Bookmark::SOUGHT_WITHIN)))..end;
-        let open = Vec::from_iter(self.spool_table().open.values().cloned());
-        for spool in open {
-            if let Some(bookmark) = spool.last_bookmark(&within)?.filter(|it| it.state.len() <= bytes_max) {
-                bytes_max -= bookmark.state.len();
-                found.push(bookmark);
-            }
-        }
-        Ok(found)
+    pub fn bookmarks(&self) -> impl Iterator<Item = Result<Bookmark, Fault>> {
+        let (end, open) = (self.received(), Vec::from_iter(self.spool_table().open.values().cloned()));
+        let term = self.tip_at(end).term;
+        open.into_iter().filter_map(move |spool| {
+            // The bulk lane may be any distance behind the commit lane.
+            let sought_from = Lsn(end.min(spool.progress().through).0.saturating_sub(Bookmark::SOUGHT_WITHIN));
+            spool.last_bookmark(&(term?.start.max(sought_from)..end)).transpose()
+        })
+    }
+
+    /// The bookmark that ends here in an open transaction's spool. It must lie before one that no cut has voided.
+    pub fn bookmark_ending(&self, xid: Xid, end: Lsn) -> Result<Option<Bookmark>, Fault> {
+        let spool = self.spool_table().open.get(&xid).cloned();
+        let found = spool.map(|spool| spool.last_bookmark_in_chunks_before(end, &(Lsn::ZERO..end))).transpose()?;
+        Ok(found.flatten().filter(|bookmark| bookmark.end == end))
     }
 }
 
 impl Spool {
     pub(super) fn last_bookmark(&self, within: &Range<Lsn>) -> Result<Option<Bookmark>, Fault> {
+        self.last_bookmark_in_chunks_before(Lsn::MAX, within)
+    }
+
+    fn last_bookmark_in_chunks_before(&self, mut unread: Lsn, within: &Range<Lsn>) -> Result<Option<Bookmark>, Fault> {
         // Nothing from `limit` on counts, being cut or too late. The chunks from `unread` on have been read.
-        let (mut limit, mut unread) = (within.end, Lsn::MAX);
+        let mut limit = within.end;
         loop {
             let Some(entry) = self.state.lock().index.before(unread).cloned() else { return Ok(None) };
             unread = entry.span.start;

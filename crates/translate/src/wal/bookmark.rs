@@ -5,12 +5,19 @@
 //! neither a sync nor the commit lane waits for it. It has no row as the WAL has it, since those
 //! hold excluded columns.
 //!
+//! ```text
+//!  spool   rows ─ heading, state ─ heading ─ heading ─ rows ─ heading, state
+//!                       ↑─────────────┴─────────┘  the job was idle
+//! ```
+//!
 //! No answer depends on there being one. The slot keeps each job's WAL from its start, unless it must
-//! [outrun](super::outrunning) the job, and a bookmark that is then lost costs a copy.
+//! [outrun](super::outrunning) the job, and a bookmark that is then lost costs a copy of the job's tables.
 
 use freshet_types::{Bookmark, Checksum, DISK_VERSION, Lsn, TableId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
+use super::marks::{Mark, WrittenState};
 use super::open::{Open, OpenTransactions};
 use super::outrunning::Cap;
 use crate::overtaking::Key;
@@ -18,17 +25,34 @@ use crate::pgoutput::{Oid, SourceXid};
 use crate::transaction::Transaction;
 use crate::{Rows, Sequencer, Translator};
 
-/// A job with more to remember gets no bookmark. This is about 50,000 savepoints.
-const STATE_BYTES_MAX: usize = 2 << 20;
+/// A job with more to remember, which is about 50,000 savepoints, gets no bookmark until the slot's cap presses.
+const USUAL_STATE_BYTES_MAX: usize = 2 << 20;
+/// It may then have a share of the budget more, up to this. The widest row fits in that, and that in a frame.
+const STATE_BYTES_MAX: usize = 18 << 20;
+/// To find that a state has not changed costs this fraction of writing it.
+const UNWRITTEN_DIVISOR: usize = 8;
+/// A bookmark that a rollback has voided is replaced once this many times its size in WAL has followed it.
+const REPLACEMENT_FACTOR: u64 = 8;
+/// Every bookmark of a round lists the streamed transactions, so further ones count among the others.
+const STREAMED_LISTED_MAX: usize = 512;
 /// However little WAL there is, a round comes before the last would no longer be found.
 const PERIOD_POSITIONS_MAX: u64 = Bookmark::SOUGHT_WITHIN / 2;
 /// The state is stored by position, so only the release that wrote it reads it.
 const RELEASE: (&str, u16) = (env!("CARGO_PKG_VERSION"), DISK_VERSION);
 
-/// What a bookmark holds. It borrows the job to write it, and owns the one that it has read.
+/// What every bookmark begins with. The compressed [`State`] follows, unless an earlier bookmark has that.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Heading {
+    pub place: Place,
+    /// The end of that earlier bookmark.
+    pub state_in: Option<Lsn>,
+    /// Before compression.
+    pub state_bytes: usize,
+}
+
+/// What is known of a job. It borrows the job to write it, and owns the one that it has read.
 #[derive(Serialize, Deserialize)]
 pub(super) struct State<O = Open, T = Transaction> {
-    pub place: Place,
     pub open: O,
     pub transaction: T,
     /// Of the job's changes that survive in its spool.
@@ -70,13 +94,21 @@ impl Destination {
     }
 }
 
+impl Heading {
+    /// Splits a bookmark into its heading and the rest. `None` if it is another release's.
+    pub fn read(bookmark: &[u8]) -> Option<(Heading, &[u8])> {
+        let (release, rest) = postcard::take_from_bytes::<(&str, u16)>(bookmark).ok()?;
+        (release == RELEASE).then(|| postcard::take_from_bytes(rest).ok())?
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(RELEASE, self)).expect("a heading is plain data")
+    }
+}
+
 impl State {
-    /// Reads a bookmark, and takes its size from `bytes_left`. `None` if it is too large, or another release's.
-    pub fn read(packed: &[u8], bytes_left: &mut usize) -> Option<State> {
-        let bytes = lz4_flex::block::decompress(packed, STATE_BYTES_MAX).ok()?;
-        *bytes_left = bytes_left.checked_sub(bytes.len())?;
-        let (release, rest) = postcard::take_from_bytes::<(&str, u16)>(&bytes).ok()?;
-        (release == RELEASE).then(|| postcard::from_bytes(rest).ok())?
+    pub fn read(heading: &Heading, packed: &[u8]) -> Option<State> {
+        postcard::from_bytes(&lz4_flex::block::decompress(packed, heading.state_bytes.min(STATE_BYTES_MAX)).ok()?).ok()
     }
 
     /// Whether the job's rows so far have gone where they would go now.
@@ -89,28 +121,31 @@ impl State {
 /// session must read the WAL from the earliest.
 pub(super) struct Bookmarker {
     server_start: String,
+    cap: Cap,
     /// Where the last round began, in the WAL and in the stream.
     last_round: (Lsn, Lsn),
+    /// What that has cost.
     round_bytes: u64,
 }
 
 impl Bookmarker {
     pub fn new(server_start: String) -> Bookmarker {
-        Bookmarker { server_start, last_round: Default::default(), round_bytes: 0 }
+        Bookmarker { server_start, cap: Cap::NONE, last_round: Default::default(), round_bytes: 0 }
     }
 
     /// Begins a round if one is due. The WAL has been read up to `end`.
     pub fn plan(&mut self, open: &mut OpenTransactions, end: Lsn, cap: Cap, translator: &Translator) {
         let ((last_end, last_position), position) = (self.last_round, translator.log.position());
         let sizes = translator.budget.sizes;
-        let period_bytes = sizes.round_wal_bytes.min(cap.round_bytes()).max(sizes.round_factor * self.round_bytes);
-        if end < last_end + period_bytes && position < last_position + PERIOD_POSITIONS_MAX {
-            return;
+        let period_bytes = sizes.round_wal_bytes.max(sizes.round_factor * self.round_bytes).min(cap.round_bytes());
+        self.cap = cap;
+        if end < last_end + period_bytes && position < last_position + self.round_bytes + PERIOD_POSITIONS_MAX {
+            return self.replace_voided(open, end);
         }
         (self.last_round, self.round_bytes) = ((end, position), 0);
         let wants_one = |xid, job: &Open| match translator.streams.get(&xid).filter(|it| it.is_large()) {
             Some(transaction) => transaction.only_spool().is_some(),
-            None => end.0 - job.start.0 > cap.pressing_bytes() && !translator.may_predate_slot(xid),
+            None => cap.presses(job.start, end) && !translator.may_predate_slot(xid),
         };
         // A job that began since the last round costs little to read again.
         let old = open.iter().filter(|&(xid, job)| job.start < last_end && wants_one(xid, job));
@@ -122,10 +157,28 @@ impl Bookmarker {
         }
     }
 
-    /// Leaves the bookmark of a job that has awaited it, and is between rows.
+    /// A job that the slot may have outrun cannot wait for the next round, if a rollback has taken its last bookmark.
+    fn replace_voided(&self, open: &mut OpenTransactions, end: Lsn) {
+        for xid in std::mem::take(&mut open.with_voided_bookmark) {
+            let Some(job) = open.get(xid).filter(|job| self.cap.presses(job.start, end)) else { continue };
+            let Some(WrittenState { read_through, bytes, .. }) = job.marks.written else { continue };
+            if end >= job.resumed_at.max(read_through + REPLACEMENT_FACTOR * bytes as u64) {
+                open.await_bookmark(xid);
+            } else {
+                open.with_voided_bookmark.insert(xid);
+            }
+        }
+    }
+
+    /// Leaves the bookmark of a job that has awaited it, and is between rows. The frame must not be full.
     pub fn leave(&mut self, xid: SourceXid, open: &mut OpenTransactions, end: Lsn, translator: &mut Translator) {
-        let streamed = open.iter().filter(|(_, it)| it.is_streamed).map(|(xid, it)| (xid, it.start)).collect();
-        let others_from = open.iter().filter(|(_, it)| !it.is_streamed).map(|(_, it)| it.start).fold(end, Lsn::min);
+        let (mut streamed, mut others_from) = (Vec::new(), end);
+        for (xid, job) in open.iter() {
+            match job.is_streamed && streamed.len() < STREAMED_LISTED_MAX {
+                true => streamed.push((xid, job.start)),
+                false => others_from = others_from.min(job.start),
+            }
+        }
         let place = Place { server_start: self.server_start.clone(), read_through: end, streamed, others_from };
         let job = open.get_mut(xid);
         job.awaits_bookmark = false;
@@ -134,10 +187,10 @@ impl Bookmarker {
         {
             transaction.begin_spool(&mut translator.log);
         }
-        if let Some(bytes) = write(xid, job, place, translator) {
-            self.round_bytes += bytes as u64;
-            (job.earlier_bookmark, job.last_bookmark) = (job.last_bookmark, end);
-        }
+        let more_bytes = if self.cap.presses(job.start, end) { translator.budget.share_bytes } else { 0 };
+        let bytes_max = (USUAL_STATE_BYTES_MAX + more_bytes).min(STATE_BYTES_MAX);
+        self.round_bytes += write(xid, job, place, bytes_max, translator) as u64;
+        job.marks.thin_out(self.cap.mark_spacing_bytes());
     }
 }
 
@@ -147,22 +200,60 @@ fn can_be_resumed(xid: SourceXid, open: &Open, Translator { streams, log, .. }: 
         && open.files.as_ref().is_none_or(|files| files.can_be_resumed(log))
 }
 
-/// Adds the job's bookmark to its spool, and returns the size of that. `None` if it can have none.
-pub(super) fn write(xid: SourceXid, open: &Open, place: Place, translator: &mut Translator) -> Option<usize> {
+/// Adds a bookmark for a job that has just been resumed, and whose state has changed since it was read.
+pub(super) fn rewrite(xid: SourceXid, open: &mut Open, place: Place, translator: &mut Translator) {
+    write(xid, open, place, STATE_BYTES_MAX, translator);
+}
+
+/// Adds the job's bookmark to its spool, if it can have one. Returns what that has cost, in bytes.
+fn write(xid: SourceXid, open: &mut Open, place: Place, bytes_max: usize, translator: &mut Translator) -> usize {
     assert!(open.is_between_rows(), "a bookmark has no rows as the WAL has them");
-    assert!(open.resumed_at <= place.read_through, "a bookmark has no rows from beyond its place");
+    let Some(state) = state_of(xid, open, translator) else { return 0 };
+    let mut buffer = vec![0; bytes_max];
+    let Ok(bytes) = postcard::to_slice(&state, &mut buffer).map(|it| it.len()) else {
+        return bytes_max / UNWRITTEN_DIVISOR;
+    };
+    let (digest, read_through) = (xxh3_128(&buffer[..bytes]), place.read_through);
+    // A state names the position of each savepoint that survives. So no cut has voided one that is still the same.
+    if let Some(earlier) = open.marks.written.filter(|earlier| earlier.digest == digest) {
+        let heading = Heading { place, state_in: Some(earlier.end), state_bytes: bytes };
+        return add(xid, open, &heading, Vec::new(), translator) + bytes / UNWRITTEN_DIVISOR;
+    }
+    let packed = lz4_flex::block::compress(&{ buffer }[..bytes]);
+    let cost = add(xid, open, &Heading { place, state_in: None, state_bytes: bytes }, packed, translator);
+    open.marks.written = Some(WrittenState { digest, bytes, read_through, end: translator.log.position() });
+    cost
+}
+
+fn state_of<'a>(
+    xid: SourceXid,
+    open: &'a Open,
+    translator: &'a Translator,
+) -> Option<State<&'a Open, &'a Transaction>> {
     let transaction = translator.streams.get(&xid).filter(|_| can_be_resumed(xid, open, translator))?;
-    let (spool, log) = (transaction.only_spool()?, &mut translator.log);
-    let state = State {
-        place,
+    let (spool, log) = (transaction.only_spool()?, &translator.log);
+    Some(State {
         open,
         transaction,
         checksum: log.next_run(spool).checksum,
         inserted_keys: translator.races.save(xid, spool)?,
         tables: transaction.written.iter().map(|&oid| (oid, Destination::of(oid, log))).collect(),
-    };
-    let packed = lz4_flex::block::compress(postcard::to_slice(&(RELEASE, state), &mut vec![0; STATE_BYTES_MAX]).ok()?);
+    })
+}
+
+/// Adds the record to the spool of a job that has one, and returns its size.
+pub(super) fn add(
+    xid: SourceXid,
+    open: &mut Open,
+    heading: &Heading,
+    mut packed: Vec<u8>,
+    to: &mut Translator,
+) -> usize {
+    let (transaction, read_through) = (&to.streams[&xid], heading.place.read_through);
+    assert!(open.resumed_at <= read_through, "a bookmark has no rows from beyond its place");
+    packed.splice(..0, heading.to_bytes());
     let bytes = packed.len();
-    log.add_bookmark(spool, packed);
-    Some(bytes)
+    to.log.add_bookmark(transaction.only_spool().expect("it travels as one large transaction"), packed);
+    open.marks.push(Mark { read_through, end: to.log.position(), writer: transaction.writer() });
+    bytes
 }

@@ -42,6 +42,8 @@ pub(super) struct Cursor {
     /// The latest prepared transaction that may have been rolled back, and a place by which it was. Until
     /// a commit follows that, a restore can bring it back and lose nothing. So it counts as old.
     pub rolled_back: Option<(SourceXid, Lsn)>,
+    /// The transactions that the slot has outrun, and whose ends it has read.
+    pub ended_outrun: Vec<SourceXid>,
     /// A checkpoint of the catalog is to be taken at the end of the next commit record.
     pub wants_checkpoint: bool,
     pub checkpoint: Option<Box<CatalogCheckpoint>>,
@@ -112,6 +114,7 @@ impl Cursor {
             failure_to_join: None,
             bookmarker: None,
             rolled_back: None,
+            ended_outrun: Vec::new(),
             wants_checkpoint: false,
             checkpoint: None,
             latest_commit: CommitRecord::default(),
@@ -265,7 +268,11 @@ impl Cursor {
             if self.open.has_due() {
                 let ready = self.open.stream(translator, |xid, open, to| stream(xid, open, &mut self.readers, to))?;
                 if let Some((xid, bookmarker)) = ready.zip(self.bookmarker.as_mut()) {
-                    bookmarker.leave(xid, &mut self.open, self.input.end(), translator);
+                    // A wide row may have filled the frame, and the bookmark may hold another.
+                    match translator.log.is_frame_full() {
+                        true => self.open.await_bookmark(xid),
+                        false => bookmarker.leave(xid, &mut self.open, self.input.end(), translator),
+                    }
                 }
                 continue;
             }
@@ -364,8 +371,11 @@ impl Cursor {
                     || self.readers.table_in((file.tablespace, file.number), log).is_some())
         };
         let is_of_our_file = match event {
-            // No catalog logs its chunks for decoding.
-            Some(Event::Edit(file, Edit::InsertChunk(_), _)) => file.database == self.database,
+            // No catalog logs its chunks or its rows for decoding. `information_schema` does, in files with a catalog's
+            // numbers, and only its row ends the wait of its long values.
+            Some(Event::Edit(file, ref edit, _)) if !matches!(edit, Edit::Delete(_) | Edit::Unreadable) => {
+                file.database == self.database
+            }
             Some(Event::Edit(file, ..) | Event::FileCreated(file) | Event::PagesWritten(file)) => {
                 is_ours(file, &translator.log)
             }
@@ -378,6 +388,7 @@ impl Cursor {
         if let Some(Event::Commit(ending) | Event::Abort(ending)) = &event {
             listed = Some(std::mem::take(&mut self.listed)).filter(|it| it.0 == record.start).unwrap_or_default().1;
             listed.extend(ending.subxids(), &translator.budget.spill);
+            self.ended_outrun.extend(outrunning::start_of_outrun(ending.xid, &translator.log).map(|_| ending.xid));
         }
         let (mut migration, mut commit, mut is_others_commit) = (None, None, false);
         if let Some(Event::Commit(ending)) = &event {
@@ -430,13 +441,13 @@ impl Cursor {
                 buffer(origin, event, &mut self.open, feeder, self.scope, self.past.as_ref(), translator)?;
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
-                if ending.database.is_none_or(|database| database == self.database) {
-                    outrunning::check_is_whole(ending.xid, &self.open, &translator.log)?;
+                if ending.database.is_none_or(|database| database == self.database)
+                    && let Some(unread) = outrunning::unread_writes(ending.xid, &listed, &self.open, &translator.log)?
+                {
+                    self.open.give_up_tables(ending.xid, unread, record.start);
                 }
+                self.open.disown_strays(ending.xid, &listed, record.start, translator)?;
                 let may_predate_slot = translator.may_predate_slot(ending.xid);
-                if may_predate_slot {
-                    self.open.disown_strays(ending.xid, &listed, record.start, translator)?;
-                }
                 let transaction = self.open.commit(ending.xid, &listed)?;
                 let record = commit_record(&ending);
                 self.committing = Commit::of(transaction, &ending, record, self.database, migration, may_predate_slot);

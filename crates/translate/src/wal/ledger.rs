@@ -43,14 +43,16 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    /// Notes what has become of a change by the subtransaction `xid`.
+    /// Notes what has become of a change by the subtransaction `xid`. Returns whether it is the delivery's first.
     #[inline]
-    pub fn note(&mut self, xid: SourceXid, delivery: Delivery) {
+    pub fn note(&mut self, xid: SourceXid, delivery: Delivery) -> bool {
         let last = self.entries.last().map(|&(_, last)| last);
-        if last != Some(delivery) && !self.earlier.contains(&delivery) {
+        let is_first = last != Some(delivery) && !self.earlier.contains(&delivery);
+        if is_first {
             self.earlier.extend(last);
             self.entries.push((xid, delivery));
         }
+        is_first
     }
 
     /// Forgets the latest deliveries, for as long as `is_void` holds for those who began them.

@@ -1,29 +1,42 @@
 //! Lets the slot outrun an open transaction, for which it would otherwise be lost.
 //!
 //! The source gives up a slot that holds more than `max_slot_wal_keep_size`, and the decoder one that
-//! holds more than `--max-source-wal`. The lesser is the *cap*. A transaction that began
+//! holds more than `--max-source-wal`. The lesser is the *cap*. WAL that has been read is needed again
+//! only by a later session, so a transaction for which the slot holds
 //!
-//! | this long ago | is treated so |
+//! | this much | is treated so |
 //! |---|---|
 //! | a quarter of the cap | it gets [bookmarks](super::bookmark), however little it has written |
-//! | half of it | the slot is kept only from its last bookmark but one, which has had time to reach every disk |
+//! | half of it | the slot moves to its latest bookmark that every node has synced |
+//! | three quarters | the slot moves to a bookmark that not all have, or on without any |
 //!
-//! Invariant: the slot passes a transaction's start only once the [lineage](crate::lineage::Lineage::outrun_jobs)
-//! lists that start. A session that has lost the bookmarks thus knows at the commit that it lacks
-//! rows, and has all tables copied, as it would have for a lost slot. Nothing is copied for one that aborts.
+//! A session that has no bookmark of such a transaction knows it only *in part*. At its commit, the
+//! tables that it has written are copied, and no others. Nothing is copied for one that aborts.
+//!
+//! Invariant: the slot passes a place in a transaction's WAL only once the [lineage](crate::lineage::Lineage::outrun_jobs)
+//! lists its start, and all the files that it has written up to there.
+//!
+//! Invariant: the cursor that takes a listed transaction also takes all the subtransactions that it
+//! had by then. Their first records, which alone say whose they are, may be gone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::Lsn;
 use rustc_hash::FxHashSet;
-use tracing::info;
+use tracing::{info, warn};
 
 use super::open::{Open, OpenTransactions};
+use super::subxids::Subxids;
+use crate::lineage::{Lineage, OutrunWrites};
 use crate::pgoutput::SourceXid;
+use crate::schema::FileId;
+use crate::snapshot::later;
 use crate::{Interruption, Result, Sequencer, Translator};
 
 /// Further ones hold the slot. Each is in every version of the catalog.
 const OUTRUN_MAX: usize = 4096;
+/// Of all transactions together. One that would need more is taken to have written any.
+const FILES_LISTED_MAX: usize = 64 << 10;
 /// A transaction whose end no session has seen, as after a crash, is forgotten this many ids later.
 const AGE_MAX: i32 = 1 << 30;
 
@@ -39,48 +52,90 @@ impl Cap {
         self.0 / 8
     }
 
+    /// Of bookmarks that are nearer to each other than this, the slot need not stop at each.
+    pub fn mark_spacing_bytes(self) -> u64 {
+        self.0 / 64
+    }
+
     /// A transaction that began so much WAL ago needs bookmarks.
     pub fn pressing_bytes(self) -> u64 {
         self.0 / 4
     }
 
+    /// Whether a transaction needs bookmarks that began at `start`, when the WAL has been read up to `end`.
+    pub fn presses(self, start: Lsn, end: Lsn) -> bool {
+        end.0.saturating_sub(start.0) > self.pressing_bytes()
+    }
+
     fn outrun_bytes(self) -> u64 {
         self.0 / 2
+    }
+
+    fn waiting_bytes_max(self) -> u64 {
+        self.0 / 4 * 3
     }
 }
 
 /// One session's part in this.
 pub(super) struct Outrunning {
     pub cap: Cap,
-    /// The listed transactions that it has found open. One that no longer is has ended.
-    met: FxHashSet<SourceXid>,
+    /// Every node has synced the open transactions' spools up to this position of the stream.
+    pub synced: Lsn,
+    /// The listed transactions that it has found open, or whose ends it has read. One that is not open has ended.
+    pub met: FxHashSet<SourceXid>,
 }
 
 impl Outrunning {
     pub fn new() -> Outrunning {
-        Outrunning { cap: Cap::NONE, met: FxHashSet::default() }
+        Outrunning { cap: Cap::NONE, synced: Lsn::ZERO, met: FxHashSet::default() }
     }
 
     /// Lists the transactions that are due, and returns from where the WAL is needed for all that are `open`.
     /// Those must be all that are, at `end`.
-    pub fn advance(&mut self, open: &OpenTransactions, end: Lsn, translator: &mut Translator) -> Lsn {
-        let (confirmable, mut needed_from) = (translator.log.source_position().needed_from(), end);
-        for (xid, job) in open.iter() {
-            let is_due = job.start < job.earlier_bookmark && end.0 - job.start.0 > self.cap.outrun_bytes();
-            if is_due
-                && !translator.may_predate_slot(xid)
-                && listed(&translator.log).is_some_and(|it| it.len() < OUTRUN_MAX && !it.contains_key(&xid))
-                && let Some(lineage) = translator.log.lineage_mut()
-            {
-                info!("the slot moves past the start of the open transaction {xid}, so as to stay within its cap");
-                lineage.outrun_jobs.insert(xid, job.start);
-            }
-            let is_outrun = start_of_outrun(xid, &translator.log).is_some();
-            self.met.extend(is_outrun.then_some(xid));
-            let own = if is_outrun { job.start.max(job.earlier_bookmark).max(confirmable) } else { job.start };
+    pub fn advance(&mut self, open: &mut OpenTransactions, end: Lsn, log: &mut Sequencer) -> Lsn {
+        let (kept_from, mut needed_from) = (log.source_position().needed_from(), end);
+        for (xid, job) in open.iter_mut() {
+            job.marks.forget_before(kept_from);
+            let is_listed = start_of_outrun(xid, log).is_some();
+            let listed_through = writes_of(xid, log).map_or(job.start, |writes| job.start.max(writes.through));
+            let has_start = !is_listed || job.start >= kept_from;
+            let own = match self.resumable_from(job, has_start, end) {
+                Some(from) if from <= listed_through => from,
+                // It is listed anew only now and then, since that changes the catalog.
+                None if listed_through >= kept_from && end.0 - listed_through.0 <= self.cap.round_bytes() => {
+                    listed_through
+                }
+                from if list(xid, job, end, log) => {
+                    if from.is_none() && !std::mem::replace(&mut job.has_lost_slot, true) {
+                        warn!(
+                            "the slot moves on without the open transaction {xid}, which has no bookmark; \
+                             if the decoder reconnects before that commits, the tables that it has written will be copied"
+                        );
+                    } else if !is_listed {
+                        info!(
+                            "the slot moves past the start of the open transaction {xid}, so as to stay within its cap"
+                        );
+                    }
+                    from.unwrap_or(end)
+                }
+                _ => job.start,
+            };
+            self.met.extend(start_of_outrun(xid, log).map(|_| xid));
             needed_from = needed_from.min(own);
         }
         needed_from
+    }
+
+    /// From where the slot should keep the WAL, so that a later session can go on with the job. `None` if it cannot.
+    fn resumable_from(&self, job: &Open, has_start: bool, end: Lsn) -> Option<Lsn> {
+        let is_within = |from: &Lsn, bytes| end.0.saturating_sub(from.0) <= bytes;
+        let places = || has_start.then_some(job.start).into_iter().chain(job.marks.iter().map(|it| it.read_through));
+        if has_start && is_within(&job.start, self.cap.outrun_bytes()) {
+            return Some(job.start);
+        }
+        let synced = job.marks.iter().rfind(|mark| mark.end <= self.synced).map(|mark| mark.read_through);
+        let awaited = synced.or_else(|| places().next()).filter(|it| is_within(it, self.cap.waiting_bytes_max()));
+        awaited.or_else(|| places().find(|it| is_within(it, self.cap.outrun_bytes())))
     }
 
     /// Takes off the list those that have ended. No restore may be able to bring one back.
@@ -92,14 +147,47 @@ impl Outrunning {
         let is_known = readings.latest.snapshot.next > 0;
         for xid in Vec::from_iter(listed(log).into_iter().flat_map(|it| it.keys().copied()).filter(has_ended)) {
             if self.met.remove(&xid) || is_known {
-                log.lineage_mut().expect("it has the list").outrun_jobs.remove(&xid);
+                let lineage = log.lineage_mut().expect("it has the list");
+                lineage.outrun_jobs.remove(&xid);
+                lineage.outrun_writes.remove(&xid);
             }
         }
     }
 }
 
+/// Has the lineage say all that the job has written up to `end`. Returns false if it has no room for the job.
+fn list(xid: SourceXid, job: &Open, end: Lsn, log: &mut Sequencer) -> bool {
+    if listed(log).is_none_or(|jobs| jobs.len() >= OUTRUN_MAX && !jobs.contains_key(&xid)) {
+        return false;
+    }
+    let Lineage { outrun_jobs, outrun_writes, .. } = log.lineage_mut().expect("it has the list");
+    let earlier = outrun_writes.remove(&xid);
+    let latest_xid = later(earlier.as_ref().map(|it| it.latest_xid), job.latest_subxid.unwrap_or(xid));
+    // Format 10 listed a transaction without its files.
+    let mut files =
+        if outrun_jobs.contains_key(&xid) { earlier.and_then(|it| it.files) } else { Some(BTreeSet::new()) };
+    if let Some(listed) = &mut files {
+        let count = listed.len();
+        listed.extend(job.written_files());
+        let others = || outrun_writes.values().flat_map(|it| &it.files).map(BTreeSet::len).sum::<usize>();
+        files.take_if(|files| files.len() > count && files.len() + others() > FILES_LISTED_MAX);
+    }
+    outrun_jobs.entry(xid).or_insert(job.start);
+    outrun_writes.insert(xid, OutrunWrites { through: end, latest_xid, files });
+    true
+}
+
 fn listed(log: &Sequencer) -> Option<&BTreeMap<SourceXid, Lsn>> {
     log.catalog().lineage.as_ref().map(|lineage| &lineage.outrun_jobs)
+}
+
+fn writes_of(xid: SourceXid, log: &Sequencer) -> Option<&OutrunWrites> {
+    log.catalog().lineage.as_ref()?.outrun_writes.get(&xid)
+}
+
+/// Each transaction that the slot may have outrun, with its start.
+pub(super) fn outrun_jobs(log: &Sequencer) -> impl Iterator<Item = (SourceXid, Lsn)> {
+    listed(log).into_iter().flatten().map(|(&xid, &start)| (xid, start))
 }
 
 /// Where the transaction began, if the slot may have passed that.
@@ -108,13 +196,40 @@ pub(super) fn start_of_outrun(xid: SourceXid, log: &Sequencer) -> Option<Lsn> {
     listed(log)?.get(&xid).copied()
 }
 
-/// Fails if a transaction that is committing has been outrun, and is known only from some later place.
+/// The latest id among the listed transactions and their subtransactions.
+pub(super) fn latest_xid(log: &Sequencer) -> Option<SourceXid> {
+    let writes = log.catalog().lineage.as_ref()?.outrun_writes.values();
+    writes.fold(None, |latest, writes| Some(later(latest, writes.latest_xid)))
+}
+
+/// The files that a committing transaction has written in WAL which this session has not read. `None` if it has read all.
+/// An earlier session may have taken one of its `subxids` for a transaction, and have listed that too.
 #[inline]
-pub(super) fn check_is_whole(xid: SourceXid, open: &OpenTransactions, log: &Sequencer) -> Result<()> {
-    match start_of_outrun(xid, log) {
-        Some(start) if open.get(xid).is_none_or(|job: &Open| job.start > start) => Err(Interruption::Recopy(format!(
-            "transaction {xid} has committed, whose start the slot could not keep, and whose bookmark is lost"
-        ))),
-        _ => Ok(()),
+pub(super) fn unread_writes(
+    xid: SourceXid,
+    subxids: &Subxids,
+    open: &OpenTransactions,
+    log: &Sequencer,
+) -> Result<Option<Vec<FileId>>> {
+    if listed(log).is_none_or(BTreeMap::is_empty) {
+        return Ok(None);
     }
+    let mut unread: Option<Vec<FileId>> = None;
+    let mut add = |ids: &[SourceXid]| -> Result<()> {
+        let is_known_in_part = |&id: &SourceXid| {
+            start_of_outrun(id, log).is_some_and(|start| open.get(id).is_none_or(|it| it.start > start))
+        };
+        for id in ids.iter().copied().filter(is_known_in_part) {
+            let files = writes_of(id, log).and_then(|writes| writes.files.as_ref()).ok_or_else(|| {
+                Interruption::Recopy(format!(
+                    "transaction {xid} has committed, whose start the slot could not keep, and whose tables are not known"
+                ))
+            })?;
+            unread.get_or_insert_default().extend(files);
+        }
+        Ok(())
+    };
+    add(&[xid])?;
+    subxids.each_piece(add)?;
+    Ok(unread)
 }

@@ -11,21 +11,38 @@
 //!
 //! Invariant: only the server that the bookmark was read from is trusted, and only while it runs.
 
-use freshet_types::{Bookmark, Lsn, Progress, Restart};
+use std::collections::BTreeMap;
 
-use super::bookmark::{self, Place, State};
+use freshet_types::{Bookmark, Lsn, Progress, Restart, Xid};
+use tracing::info;
+
+use super::bookmark::{self, Heading, Place, State};
 use super::open::Open;
 use super::outrunning;
 use crate::pgoutput::SourceXid;
 use crate::snapshot::precedes;
+use crate::spill::{Spill, Spilled};
 use crate::transaction::Fate;
-use crate::{Result, Translator};
+use crate::{Result, Sequencer, Translator};
 
-/// Jobs whose bookmarks have been read, and whose savepoints the source must be asked about.
+/// States are read until they take this much, or a share of the budget. All of them may have to go into one frame.
+const BATCH_BYTES_MAX: usize = 4 << 20;
+
+/// The jobs that the epoch has kept. They are taken up a few at a time, so that any number fit in any budget.
 pub struct ResumingJobs {
-    /// Each with the end of its bookmark.
-    jobs: Vec<(State, Lsn)>,
+    unread: std::vec::IntoIter<Bookmark>,
+    states: BTreeMap<Xid, Spilled>,
+    /// Those that have been read, and whose savepoints the source must be asked about.
+    batch: Vec<ReadJob>,
+    resumed: Vec<ResumedJob>,
     server_start: String,
+}
+
+struct ReadJob {
+    heading: Heading,
+    state: State,
+    /// Of its bookmark.
+    end: Lsn,
 }
 
 /// Jobs that the translator has taken up again, for [`WalReader::resume`](super::WalReader::resume).
@@ -34,6 +51,10 @@ pub struct Resumed {
     pub(super) server_start: String,
     /// Transactions before this one may be older than the slot.
     first_whole_xid: Option<SourceXid>,
+    /// Those that the slot may have outrun, sorted.
+    outrun: Vec<SourceXid>,
+    /// Those of them that this session will know only in part, unless they have ended.
+    pub lost: Vec<SourceXid>,
 }
 
 pub(super) struct ResumedJob {
@@ -43,53 +64,118 @@ pub(super) struct ResumedJob {
 }
 
 impl ResumingJobs {
-    /// Reads the bookmarks of the jobs that the epoch has kept, and aborts those that cannot go on.
-    /// `server_start` is that of the server which this session reads.
-    pub fn read(bookmarks: Vec<Bookmark>, server_start: &str, translator: &mut Translator) -> ResumingJobs {
-        let (log, mut bytes_left, mut jobs) = (&mut translator.log, translator.budget.share_bytes, Vec::new());
-        for Bookmark { xid, end, state } in bookmarks {
-            let has_wal = |state: &State| {
-                let is_outrun = outrunning::start_of_outrun(state.transaction.id, log).is_some();
-                !is_outrun || state.place.read_through >= log.source_position().needed_from()
-            };
-            let fits =
-                |state: &State| state.place.server_start == server_start && state.fits_tables(log) && has_wal(state);
-            match State::read(&state, &mut bytes_left).filter(fits) {
-                Some(state) => jobs.push((state, end)),
-                None => log.abort(xid),
+    /// Leaves a bookmark only its heading, and returns its job's state. That may be in an earlier
+    /// bookmark of the spool, which `find` gives by its end. `None` if no job can go on from it.
+    pub fn put_away<E>(
+        bookmark: &mut Bookmark,
+        find: impl FnOnce(Lsn) -> Result<Option<Bookmark>, E>,
+        spill: &Spill,
+    ) -> Result<Option<Spilled>, E> {
+        let bytes = std::mem::take(&mut bookmark.state);
+        let Some((heading, packed)) = Heading::read(&bytes) else { return Ok(None) };
+        bookmark.state = heading.to_bytes();
+        let packed = match heading.state_in {
+            None => Some(packed.to_vec()),
+            Some(end) => find(end)?.and_then(|earlier| Some(Heading::read(&earlier.state)?.1.to_vec())),
+        };
+        Ok(packed.map(|packed| spill.put(packed)))
+    }
+
+    /// The `states` have been [put away](ResumingJobs::put_away). `server_start` is that of the server which this session reads.
+    pub fn new(bookmarks: Vec<Bookmark>, states: BTreeMap<Xid, Spilled>, server_start: String) -> ResumingJobs {
+        ResumingJobs { unread: bookmarks.into_iter(), states, batch: Vec::new(), resumed: Vec::new(), server_start }
+    }
+
+    /// Whether every job has been taken up or aborted.
+    pub fn is_done(&self) -> bool {
+        self.unread.len() == 0 && self.batch.is_empty()
+    }
+
+    /// Reads the next few jobs, and aborts those that cannot go on. Returns the subtransactions that have rows before
+    /// the bookmarks of the others. The frame must not be full.
+    pub fn read_some(&mut self, Translator { log, budget, .. }: &mut Translator) -> Result<Vec<SourceXid>> {
+        let (mut bytes, mut subxids) = (0, Vec::new());
+        while bytes <= budget.share_bytes.min(BATCH_BYTES_MAX)
+            && let Some(bookmark) = self.unread.next()
+        {
+            let packed = self.states.remove(&bookmark.xid).map(|state| state.read()).transpose()?;
+            match self.read(&bookmark, packed, log) {
+                Ok(mut job) => {
+                    bytes += bookmark.state.len() + job.heading.state_bytes;
+                    subxids.extend(job.state.transaction.all_subtransactions()?);
+                    self.batch.push(job);
+                }
+                Err(why) => {
+                    info!("the staged rows of the open job {} are dropped, because {why}", bookmark.xid);
+                    log.abort(bookmark.xid);
+                }
             }
         }
-        ResumingJobs { jobs, server_start: server_start.into() }
+        Ok(subxids)
     }
 
-    /// The subtransactions that have rows before the bookmarks.
-    pub fn subtransactions(&mut self) -> Result<Vec<SourceXid>> {
-        let each = self.jobs.iter_mut().map(|(state, _)| state.transaction.all_subtransactions());
-        Ok(each.collect::<Result<Vec<_>>>()?.concat())
+    /// Fails with the reason why the job cannot go on.
+    fn read(&self, bookmark: &Bookmark, packed: Option<Vec<u8>>, log: &Sequencer) -> Result<ReadJob, &'static str> {
+        let (heading, _) = Heading::read(&bookmark.state).ok_or("another release has left its bookmark")?;
+        if heading.place.server_start != self.server_start {
+            return Err("the source has restarted");
+        }
+        let state = packed.and_then(|packed| State::read(&heading, &packed)).ok_or("its bookmark is not whole here")?;
+        let is_outrun = outrunning::start_of_outrun(state.transaction.id, log).is_some();
+        if is_outrun && heading.place.read_through < log.source_position().needed_from() {
+            return Err("the slot has passed the last of its bookmarks that this decoder has");
+        }
+        if !state.fits_tables(log) {
+            return Err("a table that it has written has been given up since its bookmark");
+        }
+        Ok(ReadJob { heading, state, end: bookmark.end })
     }
 
-    /// Cuts each job back, and gives it to the translator. The source has just said that these of the
-    /// [subtransactions](ResumingJobs::subtransactions) have `aborted`.
-    pub fn cut_back(self, mut aborted: Vec<SourceXid>, translator: &mut Translator) -> Result<Resumed> {
+    /// Cuts back each job that has been [read](ResumingJobs::read_some), and gives it to the translator. The source
+    /// has just said that these of their subtransactions have `aborted`.
+    pub fn cut_back(&mut self, mut aborted: Vec<SourceXid>, translator: &mut Translator) -> Result<()> {
         aborted.sort_unstable();
-        let mut jobs = Vec::new();
-        for (State { place, open, mut transaction, checksum, inserted_keys, .. }, end) in self.jobs {
-            let Translator { log, races, streams, .. } = translator;
+        for ReadJob { heading, state, end } in self.batch.drain(..) {
+            let State { mut open, mut transaction, checksum, inserted_keys, .. } = state;
+            let Translator { log, races, streams, budget, .. } = translator;
             let (xid, spool) = (transaction.id, transaction.only_spool().expect("it had a bookmark"));
             races.restore(xid, spool, inserted_keys);
             let before = log.position();
             transaction.cut_ahead(&aborted, log, races)?;
-            if log.position() == before {
+            let is_bookmark_kept = log.position() == before;
+            if is_bookmark_kept {
                 log.cut(spool, Progress { through: end, checksum });
             }
             transaction.fate = Fate::Unasked;
             streams.insert(xid, transaction);
+            open.subxids.put_away(&budget.spill)?;
             // Only a bookmark of this term will count for the next.
-            bookmark::write(xid, &open, place.clone(), translator);
+            let heading = Heading { state_in: heading.state_in.or(Some(end)), ..heading };
+            if is_bookmark_kept {
+                bookmark::add(xid, &mut open, &heading, Vec::new(), translator);
+            } else {
+                bookmark::rewrite(xid, &mut open, heading.place.clone(), translator);
+            }
             translator.park_heaviest(xid);
-            jobs.push(ResumedJob { xid, open, place });
+            self.resumed.push(ResumedJob { xid, open, place: heading.place });
         }
-        Ok(Resumed { jobs, server_start: self.server_start, first_whole_xid: translator.first_whole_xid() })
+        Ok(())
+    }
+
+    /// Call this once it [is done](ResumingJobs::is_done).
+    pub fn finish(self, translator: &Translator) -> Resumed {
+        assert!(self.is_done(), "each job that the epoch has kept is cut or aborted");
+        let ResumingJobs { resumed: jobs, server_start, .. } = self;
+        let (log, starts) = (&translator.log, BTreeMap::from_iter(jobs.iter().map(|job| (job.xid, job.open.start))));
+        let known_from = |xid| starts.get(&xid).copied().unwrap_or(log.source_position().needed_from());
+        let lost = outrunning::outrun_jobs(log).filter(|&(xid, start)| start < known_from(xid));
+        Resumed {
+            lost: lost.map(|(xid, _)| xid).collect(),
+            outrun: outrunning::outrun_jobs(log).map(|(xid, _)| xid).collect(),
+            first_whole_xid: translator.first_whole_xid(),
+            jobs,
+            server_start,
+        }
     }
 }
 
@@ -107,7 +193,10 @@ impl Resumed {
         let is_read_again = |&&(xid, start): &&(SourceXid, Lsn)| {
             // A start before the restart proves that a transaction has ended, unless it is older than the
             // slot. That seems to start wherever a session has begun to read, and a crash puts the slot back.
-            let may_be_open = start >= restart.from || self.first_whole_xid.is_some_and(|first| precedes(xid, first));
+            // Of one that has been outrun, the lineage covers only what lies before the restart.
+            let may_be_open = start >= restart.from
+                || self.first_whole_xid.is_some_and(|first| precedes(xid, first))
+                || self.outrun.binary_search(&xid).is_ok();
             may_be_open && self.jobs.iter().all(|job| job.xid != xid)
         };
         let starts = latest.streamed.iter().filter(is_read_again).map(|&(_, start)| start.max(restart.from));

@@ -43,6 +43,14 @@ impl Subxids {
         self.recent = self.recent.split_off(count);
     }
 
+    /// Spills the blocks of a list that has been read from a bookmark.
+    pub fn put_away(&mut self, spill: &Spill) -> Result<()> {
+        for block in &mut self.blocks {
+            block.spilled = spill.put(block.spilled.read()?);
+        }
+        Ok(())
+    }
+
     /// Brings the last block back. There must be no recent ones.
     pub fn recall(&mut self) -> Result<()> {
         self.recent = self.blocks.pop().map_or(Ok(Vec::new()), |block| block.ids())?;

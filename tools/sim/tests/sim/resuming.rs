@@ -135,7 +135,7 @@ impl ScriptReader {
             Some((stream, _)) => stream,
             None => Stream::create(&shell.env, &shell.dir(), shell.stream_options(), DATABASE, &start)?,
         };
-        let (after, bookmark) = (stream.received(), stream.bookmarks(usize::MAX)?.pop());
+        let (after, bookmark) = (stream.received(), stream.bookmarks().last().transpose()?);
         let (mut sorter, mut log) = (shell.offer(&stream, after), FrameBuilder::new(after));
         let (session, kept) =
             (source.sessions.fetch_add(1, Relaxed) + 1, Vec::from_iter(bookmark.iter().map(|it| it.xid)));

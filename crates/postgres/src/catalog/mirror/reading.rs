@@ -38,7 +38,7 @@ const HANG_UP_IF_LOCKING: &str = "SET LOCAL idle_in_transaction_session_timeout 
 const RELATIONS_AT_ONCE: usize = 32;
 /// A statement keeps the locks of all its relations until it ends. A batch that takes longer is split.
 const BATCH_TIMEOUT: &str = "SET LOCAL statement_timeout = '1s'";
-/// One relation cannot be split, so it [gives way](GivingWay) instead.
+/// One relation cannot be split. Either [gives way](GivingWay) to anybody who waits for those locks.
 const RELATION_TIMEOUT: &str = "SET LOCAL statement_timeout = '25s'";
 /// Texts can be checked only once their snapshot has ended. With this much of them, a reading ends early.
 const UNCHECKED_BYTES_MAX: usize = 4 << 20;
@@ -308,8 +308,7 @@ impl ShardReading<'_> {
     /// Returns why some are left out, as when a relation is locked. Each view is added as its row of `view-texts.sql`.
     async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 6]>) -> Result<Option<String>> {
         (self.offer)(self.pages)?;
-        let is_alone = relations.len() == 1;
-        let timeout = if is_alone { RELATION_TIMEOUT } else { BATCH_TIMEOUT };
+        let timeout = if relations.len() == 1 { RELATION_TIMEOUT } else { BATCH_TIMEOUT };
         let relations = format!("{}::oid[]", array(relations));
         let queries =
             concat!(include_str!("view-texts.sql"), ";\n", include_str!("definitions.sql"), ";\nROLLBACK TO clean")
@@ -320,8 +319,7 @@ impl ShardReading<'_> {
         let mut rows = Vec::new();
         let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
         let statements = format!("{timeout};\n{queries}");
-        let printing = attempt(self.sql, &statements, keep);
-        if let Some(refusal) = if is_alone { self.giving_way.run(printing).await? } else { printing.await? } {
+        if let Some(refusal) = self.giving_way.run(attempt(self.sql, &statements, keep)).await? {
             return Ok(Some(refusal.message));
         }
         for row in rows {

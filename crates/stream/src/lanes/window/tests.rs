@@ -104,8 +104,10 @@ fn is_within(at: Duration, part: u128, period: u128) -> bool {
     at.as_millis() % period < part
 }
 
-/// Delays that come on top of a link's round trip at each moment, whatever is sent.
-const UNEVEN_DELAYS: [(&str, fn(Duration) -> Duration); 12] = [
+/// What comes on top of a link's round trip at each moment, whatever is sent.
+type Delay = fn(Duration) -> Duration;
+
+const UNEVEN_DELAYS: [(&str, Delay); 12] = [
     ("slight jitter", |at| ms(15).mul_f64(noise(at))),
     ("jitter", |at| ms(30).mul_f64(noise(at))),
     ("much jitter", |at| ms(60).mul_f64(noise(at))),

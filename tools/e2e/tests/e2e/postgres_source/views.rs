@@ -1,9 +1,11 @@
 //! The source's views and its catalog, as they change.
 
+use std::time::Duration;
+
 use tokio_postgres::Client;
 
 use super::{ORDERS, Trio};
-use crate::harness::{assert_mentions, sql, wait_for};
+use crate::harness::{assert_mentions, in_fair_time, sql, wait_for};
 
 /// The SQLSTATE and all that is said.
 async fn refusal(client: &Client, query: &str) -> String {
@@ -110,11 +112,11 @@ async fn a_view_that_is_slow_to_print_gives_way_to_a_migration() {
         String::from_iter((0..16).map(|number| format!(" LEFT JOIN measures m{number} ON m{number}.id = o.id")));
     let trio = Trio::start(&format!("{ORDERS} CREATE TABLE measures (id int PRIMARY KEY, {columns})")).await;
     let is_printing = "EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
-        WHERE relation = 'orders'::regclass AND query ~ '^SET LOCAL statement_timeout = .25s')";
-    // The printing may end by itself before the lock is asked for.
+        WHERE relation = 'orders'::regclass AND query ~ '^SET LOCAL statement_timeout')";
+    // The printing may end by itself before it is seen, or before the lock is asked for.
     wait_for("the printing to be cancelled", async || {
         trio.run(&format!("CREATE OR REPLACE VIEW report AS SELECT o.id FROM orders o {joins}")).await;
-        trio.wait_on_source(is_printing).await;
+        in_fair_time(Duration::from_secs(20), trio.wait_on_source(is_printing)).await?;
         trio.run("BEGIN; LOCK orders; COMMIT").await;
         trio.postgres.log().contains("canceling statement due to user request").then_some(())
     })

@@ -6,6 +6,7 @@ mod flood;
 mod joining;
 mod side_readings;
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -117,8 +118,8 @@ async fn start_reader(
     feeder: Option<Feeder>,
     to: &mut Translation<'_>,
 ) -> Result<(WalReader, Option<Backlog>)> {
+    let (position, resumed) = (to.translator.log.source_position(), resume_jobs(to).await?);
     let (session, sql, translator) = (to.session, &mut to.outlet.sql, &mut to.translator);
-    let (position, resumed) = (translator.log.source_position(), resume_jobs(session, sql, translator).await?);
     let (needed_from, mut backlog_start) = match resumed.needed_from(position.restart, confirmed) {
         Some(from) => {
             info!(jobs = resumed.count(), %from, "open jobs go on from their bookmarks");
@@ -146,7 +147,7 @@ async fn start_reader(
         }
     }
     let mut reader = WalReader::new(format, position, needed_from, backlog_start);
-    reader.resume(resumed);
+    reader.resume(resumed, &translator.budget);
     if let Some(feeder) = feeder {
         reader.restore(feeder, translator);
     }
@@ -163,7 +164,9 @@ async fn start_reader(
 impl Feed for WalFeed {
     async fn translate(&mut self, messages: Vec<Bytes>, to: &mut Translation<'_>) -> Result<()> {
         self.reader.cap_slot(self.status.slot.cap_bytes(&to.session.source));
+        self.reader.note_synced_spools(*self.status.jobs.synced.lock());
         self.read(messages, to).await?;
+        *self.status.jobs.lost.lock() = self.reader.lost_jobs(&to.translator).collect();
         let is_handed_over = !to.translator.is_following_catalog() && self.hand_over(to).await?;
         if let Some(has_catalog) =
             self.has_catalog.take_if(|_| is_handed_over || to.translator.has_caught_up_with_catalog())
@@ -325,12 +328,28 @@ impl WalFeed {
 }
 
 /// Takes up or aborts each job that the session's epoch has kept.
-async fn resume_jobs(session: &Session, sql: &mut Connection, translator: &mut Translator) -> Result<Resumed> {
-    let bookmarks = std::mem::take(&mut *session.bookmarks.lock());
-    let mut jobs = ResumingJobs::read(bookmarks, &sql.server_start().await?, translator);
-    let subxids = jobs.subtransactions()?;
-    let aborted = if subxids.is_empty() { subxids } else { xact_status::aborted_among(sql, &subxids).await? };
-    jobs.cut_back(aborted, translator)
+async fn resume_jobs(Translation { session, translator, outlet, .. }: &mut Translation<'_>) -> Result<Resumed> {
+    let (known, server_start) = (&session.status.jobs, outlet.sql.server_start().await?);
+    let (bookmarks, states) = (take(&mut *session.bookmarks.lock()), take(&mut *known.states.lock()));
+    let mut jobs = ResumingJobs::new(bookmarks, states, server_start);
+    while !jobs.is_done() {
+        if translator.log.is_frame_full() {
+            outlet.send(&mut translator.log).await?;
+        }
+        let subxids = jobs.read_some(translator)?;
+        jobs.cut_back(aborted_among(&mut outlet.sql, &subxids).await?, translator)?;
+    }
+    let mut resumed = jobs.finish(translator);
+    let aborted = aborted_among(&mut outlet.sql, &resumed.lost).await?;
+    resumed.lost.retain(|xid| !aborted.contains(xid));
+    known.lost.lock().clone_from(&resumed.lost);
+    known.lost_in_words().inspect(|lost| warn!("{lost}"));
+    Ok(resumed)
+}
+
+/// Usually there are none to ask about.
+async fn aborted_among(sql: &mut Connection, xids: &[SourceXid]) -> Result<Vec<SourceXid>> {
+    if xids.is_empty() { Ok(Vec::new()) } else { xact_status::aborted_among(sql, xids).await }
 }
 
 impl Backlog {

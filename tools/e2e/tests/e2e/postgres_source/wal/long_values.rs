@@ -39,3 +39,20 @@ async fn a_row_does_not_take_another_tables_value_that_has_the_same_id() {
         trio.assert_returns("secrets").await;
     }
 }
+
+/// Its tables have a catalog's file numbers, and yet log their long values for decoding.
+#[tokio::test]
+async fn nor_one_that_has_gone_to_the_information_schema() {
+    let storage = "ALTER TABLE information_schema.sql_features ALTER comments SET STORAGE EXTERNAL";
+    let mut postgres = source_with(&format!("{SCHEMA}; {storage}")).await;
+    wrap_oids(&mut postgres).await;
+    sql(&postgres.connect().await, "INSERT INTO docs VALUES (1, 0, repeat('d', 3000))").await;
+    wrap_oids(&mut postgres).await;
+    let trio = Trio::reading_wal_of(postgres).await;
+    trio.assert_returns("docs").await;
+    trio.run(
+        "INSERT INTO information_schema.sql_features (comments) VALUES (repeat('s', 3000)); UPDATE docs SET n = 7",
+    )
+    .await;
+    trio.assert_streamed("docs").await;
+}

@@ -11,6 +11,7 @@ mod new_files;
 mod no_identity;
 mod opaque;
 mod open_writers;
+mod outrunning;
 mod records;
 mod replay;
 mod restarts;

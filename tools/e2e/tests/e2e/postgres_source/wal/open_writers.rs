@@ -1,7 +1,7 @@
 //! A table that needs a copy answers again while its writers are still open.
 
 use super::super::{ORDERS, Trio, many_orders};
-use crate::harness::sql;
+use crate::harness::{sql, wait_for};
 
 const OTHER_KEY: &str = "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (id, note)";
 
@@ -66,4 +66,19 @@ async fn an_update_from_before_a_key_was_valid_again_is_left_to_the_copy() {
     trio.catch_up(&trio.replica).await;
     sql(&writer, "COMMIT").await;
     trio.assert_returns("orders").await;
+}
+
+/// `ALTER TYPE` does not wait for those who write a table that has the type.
+#[tokio::test]
+async fn a_table_is_not_taken_for_empty_once_an_open_load_has_sent_rows_to_it() {
+    let trio = Trio::reading_wal("CREATE TYPE address AS (street text)").await;
+    wait_for("the catalog", async || trio.decoder.log().find("taken from the WAL from now on")).await;
+    trio.run("CREATE TABLE customers (id int PRIMARY KEY, home address)").await;
+    let job =
+        trio.begin("INSERT INTO customers SELECT g, ROW(md5(g::text))::address FROM generate_series(1, 20000) g").await;
+    trio.wait_for_staging().await;
+    trio.run("ALTER TYPE address ADD ATTRIBUTE city text").await;
+    sql(&job, "COMMIT").await;
+    trio.assert_returns("customers").await;
+    assert!(!trio.decoder.log().contains("please report this bug"), "{}", trio.decoder.log());
 }

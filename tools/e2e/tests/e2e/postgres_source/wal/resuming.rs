@@ -29,7 +29,7 @@ impl Trio {
     }
 
     /// Waits until two checkpoints have begun and the first has ended, which syncs the decoder's spools.
-    async fn wait_for_synced_spools(&self) {
+    pub(super) async fn wait_for_synced_spools(&self) {
         let written = || std::fs::metadata(self.decoder.data.join("stream/checkpoint")).unwrap().modified().unwrap();
         for _ in 0..2 {
             let before = written();
@@ -115,63 +115,6 @@ async fn a_load_into_a_truncated_table_keeps_them_through_a_takeover() {
     sql(&job, "COMMIT").await;
     trio.assert_same("orders").await;
     assert_eq!(trio.copies_of("orders"), 0);
-}
-
-impl Trio {
-    /// Writes more WAL than a cap of 64 MB allows, and waits until the slot holds less than that of it.
-    async fn pass_the_cap(&self) {
-        let before = &self.run("SELECT pg_current_wal_lsn()").await[0];
-        let slot = "FROM pg_replication_slots WHERE starts_with(slot_name, 'freshet')";
-        wait_for("the slot to move on", async || {
-            self.run("SELECT pg_switch_wal()").await;
-            self.catch_up(&self.replica).await;
-            let has_moved = format!("SELECT restart_lsn > '{before}'::pg_lsn + 80e6 {slot}");
-            (self.run(&has_moved).await == ["t"]).then_some(())
-        })
-        .await;
-        // The slot follows a moment later, and these files were written in less than that.
-        wait_for("the slot to be within its cap", async || {
-            self.catch_up(&self.replica).await;
-            (self.run(&format!("SELECT pg_current_wal_lsn() - restart_lsn < 64e6 {slot}")).await == ["t"]).then_some(())
-        })
-        .await;
-        self.run("CHECKPOINT").await;
-    }
-
-    /// A source with that cap, which enforces it only when it is asked to.
-    async fn with_a_capped_slot() -> Trio {
-        let settings = ["max_slot_wal_keep_size=64MB", "max_prepared_transactions=1", "checkpoint_timeout=1h"];
-        Trio::reading_wal_with(ORDERS, &[&settings[..], &["max_wal_size=10GB"]].concat()).await
-    }
-}
-
-#[tokio::test]
-async fn a_capped_slot_outlives_open_transactions_and_those_a_restart() {
-    let mut trio = Trio::with_a_capped_slot().await;
-    let (small, large) = (trio.begin("INSERT INTO orders VALUES (-1)").await, trio.begin(&many_orders(0)).await);
-    trio.pass_the_cap().await;
-    trio.wait_for_synced_spools().await;
-    trio.decoder.restart().await;
-    sql(&small, "UPDATE orders SET note = 'later' WHERE id = -1; COMMIT").await;
-    sql(&large, "COMMIT").await;
-    trio.assert_same("orders").await;
-    assert_eq!((trio.copies().await, trio.resumptions()), (0, 1), "{}", trio.decoder.log());
-}
-
-#[tokio::test]
-async fn an_outrun_transaction_that_has_lost_its_bookmark_costs_a_copy_only_if_it_commits() {
-    let mut trio = Trio::with_a_capped_slot().await;
-    let _aborted = trio.begin("INSERT INTO orders VALUES (1)").await;
-    trio.run("BEGIN; INSERT INTO orders VALUES (2); PREPARE TRANSACTION 'job'").await;
-    trio.pass_the_cap().await;
-    trio.postgres.restart().await;
-    trio.run("INSERT INTO orders VALUES (3)").await;
-    trio.assert_same("orders").await;
-    assert_eq!(trio.copies().await, 1);
-
-    trio.run("COMMIT PREPARED 'job'").await;
-    trio.decoder.wait_until("has copied again", |status| status.totals.base_backups == 2).await;
-    trio.assert_returns("orders").await;
 }
 
 #[tokio::test]

@@ -100,6 +100,44 @@ async fn jobs_that_the_slot_outruns() {
     assert!(coverage.outrun_and_resumed > 0 && coverage.outrun_and_lost > 0);
 }
 
+/// Takes so much WAL that the slot moves past all that came before.
+const FILLER: &str = "c: SELECT pg_logical_emit_message(true, 'other work', repeat('x', 1000))
+                      c: SELECT pg_logical_emit_message(true, 'other work', repeat('x', 1000))";
+
+#[tokio::test]
+async fn an_outrun_job_whose_savepoints_write_on_after_their_first_records_are_gone() {
+    let story = format!(
+        "a: BEGIN; SAVEPOINT s; INSERT INTO placed VALUES (10); SAVEPOINT t; INSERT INTO placed VALUES (11)
+         b: BEGIN; INSERT INTO placed VALUES (12)
+         {FILLER}
+         a: INSERT INTO keyed VALUES (10); RELEASE t
+         {FILLER}
+         a: DELETE FROM counted WHERE id = 1
+         c: INSERT INTO keyed VALUES (20)
+         a: PREPARE TRANSACTION 'a'
+         a: COMMIT PREPARED 'a'
+         b: COMMIT"
+    );
+    let coverage = restart_everywhere_under_a_cap(&Recording::of(&mut source().await, TABLES, &story).await);
+    assert!(coverage.outrun_and_resumed > 0 && coverage.outrun_and_lost > 0);
+}
+
+#[tokio::test]
+async fn an_outrun_job_that_can_have_no_bookmark() {
+    let story = format!(
+        "a: BEGIN; ALTER TABLE placed ADD more int DEFAULT 7; SAVEPOINT s; INSERT INTO placed VALUES (10)
+         {FILLER}
+         a: DELETE FROM counted WHERE id = 1
+         b: BEGIN; INSERT INTO keyed VALUES (20)
+         a: UPDATE keyed SET note = (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 150) g) WHERE id = 1
+         c: INSERT INTO keyed VALUES (30)
+         a: COMMIT
+         b: COMMIT"
+    );
+    let coverage = restart_everywhere_under_a_cap(&Recording::of(&mut source().await, TABLES, &story).await);
+    assert!(coverage.outrun_and_lost > 0);
+}
+
 #[tokio::test]
 async fn writers_that_are_open_throughout_a_copy() {
     replay(

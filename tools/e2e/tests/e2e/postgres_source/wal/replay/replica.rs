@@ -1,9 +1,11 @@
 //! The simplest replica that the stream allows: every version of every row, folded in the order of their positions.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_translate::{ResumingJobs, Spill, Spilled};
 use freshet_types::balance::{self, Entry};
 use freshet_types::change::positioned;
 use freshet_types::partial::PartialRow;
@@ -38,8 +40,9 @@ struct Version {
 #[derive(Clone, Default)]
 struct Spool {
     versions: Vec<Version>,
-    /// Those of this term, each after its start and its end.
+    /// Each after its start and its end.
     bookmarks: Vec<(Lsn, Lsn, Bytes)>,
+    term_start: Lsn,
 }
 
 fn versions(start: Lsn, changes: &Bytes) -> impl Iterator<Item = Version> {
@@ -81,7 +84,7 @@ impl Replica {
                 Record::StreamAbort { xid } => _ = self.spools.remove(&xid).unwrap(),
                 Record::Epoch { kept, .. } | Record::Term { kept, .. } => {
                     self.spools.retain(|xid, _| kept.contains(xid));
-                    kept.into_iter().for_each(|xid| self.spool(xid).bookmarks.clear());
+                    kept.into_iter().for_each(|xid| self.spool(xid).term_start = start);
                 }
                 Record::Heartbeat { .. } | Record::Running { .. } => {}
             }
@@ -112,10 +115,20 @@ impl Replica {
         self.has_changed = true;
     }
 
-    /// Each open job's last bookmark, as a decoder finds it in its own spools.
-    pub fn bookmarks(&self) -> Vec<Bookmark> {
-        let last = self.spools.iter().filter_map(|(&xid, spool)| Some((xid, spool.bookmarks.last()?)));
-        last.map(|(xid, (_, end, state))| Bookmark { xid, end: *end, state: state.to_vec() }).collect()
+    /// Each open job's last bookmark and its state, as a decoder finds them in its own spools.
+    pub fn bookmarks(&self) -> (Vec<Bookmark>, BTreeMap<Xid, Spilled>) {
+        let (mut bookmarks, mut states) = (Vec::new(), BTreeMap::new());
+        for (&xid, spool) in &self.spools {
+            let read = |(_, end, state): &(Lsn, Lsn, Bytes)| Bookmark { xid, end: *end, state: state.to_vec() };
+            let Some(mut last) = spool.bookmarks.last().filter(|it| it.0 >= spool.term_start).map(read) else {
+                continue;
+            };
+            let find = |end| Ok::<_, Infallible>(spool.bookmarks.iter().find(|it| it.1 == end).map(read));
+            let Ok(state) = ResumingJobs::put_away(&mut last, find, &Spill::default());
+            states.insert(xid, state.expect("no cut has voided the state of a bookmark that survives"));
+            bookmarks.push(last);
+        }
+        (bookmarks, states)
     }
 
     /// Whether it answers for just the tables of this scene, and has no job open.

@@ -50,7 +50,7 @@ pub struct Coverage {
     /// Those that went on from a checkpoint of the catalog, and of those, the ones that had a table copied.
     pub restored: usize,
     pub restored_with_copy: usize,
-    /// Those that began beyond the start of a job, and came to the end with no fresh copy, or needed one.
+    /// Those that began beyond the start of a job, and resumed every job, or had to have tables copied for one.
     pub outrun_and_resumed: usize,
     pub outrun_and_lost: usize,
 }
@@ -69,7 +69,7 @@ pub fn restart_everywhere(recording: &Recording) -> Coverage {
     search(recording, &MANNERS)
 }
 
-/// The same behind a slot that may hold little. A session may then end by asking for a fresh copy.
+/// The same behind a slot that may hold little. No session may ask for a fresh copy.
 pub fn restart_everywhere_under_a_cap(recording: &Recording) -> Coverage {
     search(recording, &CAPPED_MANNERS)
 }
@@ -112,8 +112,8 @@ impl Search<'_> {
         self.coverage.restored += usize::from(outcome.has_restored);
         self.coverage.restored_with_copy += usize::from(outcome.has_restored && outcome.has_copied);
         self.coverage.outrun_and_resumed +=
-            usize::from(outcome.began_outrun && outcome.has_resumed && !outcome.needs_fresh_copy);
-        self.coverage.outrun_and_lost += usize::from(outcome.needs_fresh_copy);
+            usize::from(outcome.began_outrun && outcome.has_resumed && !outcome.has_lost_job);
+        self.coverage.outrun_and_lost += usize::from(outcome.has_lost_job && outcome.has_copied);
         if let Some(last) = outcome.frames.last().filter(|_| !outcome.is_done).cloned() {
             outcome.frames.extend(self.run_to_the_end(last, Fault::ServerCrashed));
         }

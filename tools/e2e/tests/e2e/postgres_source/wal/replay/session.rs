@@ -10,8 +10,8 @@ use freshet_translate::following::{CatalogCheckpoint, CatalogReading, Feeder, Fo
 use freshet_translate::lineage::{Landmark, Lineage};
 use freshet_translate::pgoutput::SourceXid;
 use freshet_translate::{
-    Awaited, Budget, Catalog, Encoding, Interruption, ResumingJobs, Rows, Sequencer, Sizes, Slicer, SourceSnapshot,
-    Translator, WalLane, WalNeed, WalReader, failover,
+    Awaited, Budget, Catalog, Encoding, ResumingJobs, Rows, Sequencer, Sizes, Slicer, SourceSnapshot, Translator,
+    WalLane, WalNeed, WalReader, failover,
 };
 use freshet_types::{Frame, Lsn, Restart, SourcePosition};
 use futures::executor::block_on;
@@ -108,9 +108,9 @@ pub struct Outcome {
     pub has_restored: bool,
     /// A table has lost its rows that had them when the session began.
     pub has_copied: bool,
-    /// The slot had outrun a job when the session began, and that job has committed without its bookmark.
+    /// The slot had outrun a job when the session began, and the session could not resume one such.
     pub began_outrun: bool,
-    pub needs_fresh_copy: bool,
+    pub has_lost_job: bool,
     /// The replica has all of the last scene. If not, the story has restarted the server.
     pub is_done: bool,
 }
@@ -165,7 +165,8 @@ impl<'a> Session<'a> {
     }
 
     fn start(recording: &'a Recording, manner: Manner, mut durable: Durable, fault: Fault) -> Session<'a> {
-        let (scene, bookmarks, end) = (&recording.scenes[durable.now], durable.replica.bookmarks(), durable.stream_end);
+        let (scene, end) = (&recording.scenes[durable.now], durable.stream_end);
+        let (bookmarks, states) = durable.replica.bookmarks();
         let mut log = Sequencer::keeping(&bookmarks, end, end, durable.position, durable.catalog.clone());
         let is_put_back = matches!(fault, Fault::SlotPutBack | Fault::ServerCrashed);
         let confirmed = if is_put_back { recording.redo } else { durable.position.needed_from() };
@@ -187,9 +188,13 @@ impl<'a> Session<'a> {
             translator.log.void_checkpoints();
         }
 
-        let mut jobs = ResumingJobs::read(bookmarks, &format!("{server_start:?}"), &mut translator);
-        let aborted = aborted_among(jobs.subtransactions().unwrap(), scene);
-        let resumed = jobs.cut_back(aborted, &mut translator).unwrap();
+        let mut jobs = ResumingJobs::new(bookmarks, states, format!("{server_start:?}"));
+        while !jobs.is_done() {
+            let aborted = aborted_among(jobs.read_some(&mut translator).unwrap(), scene);
+            jobs.cut_back(aborted, &mut translator).unwrap();
+        }
+        let resumed = jobs.finish(&translator);
+        let has_lost_job = !resumed.lost.is_empty();
         let latest_old_xid = position.restart.and_then(|restart| restart.latest_old_xid);
         let is_job_running = latest_old_xid.is_some_and(|xid| scene.activity.in_sessions.contains(&xid));
         let (needed_from, backlog_start) = match resumed.needed_from(position.restart, confirmed) {
@@ -198,9 +203,10 @@ impl<'a> Session<'a> {
         };
         let (has_resumed, had_backlog, has_restored) = (resumed.count() > 0, backlog_start.is_some(), feeder.is_some());
         let began_outrun = durable.catalog.lineage.as_ref().is_some_and(|lineage| !lineage.outrun_jobs.is_empty());
-        let outcome = Outcome { has_resumed, had_backlog, has_restored, began_outrun, ..Outcome::default() };
+        let outcome =
+            Outcome { has_resumed, had_backlog, has_restored, began_outrun, has_lost_job, ..Outcome::default() };
         let mut reader = WalReader::new(recording.format, position, needed_from, backlog_start);
-        reader.resume(resumed);
+        reader.resume(resumed, &translator.budget);
         reader.cap_slot(manner.cap_bytes);
         if let Some(feeder) = feeder {
             reader.restore(feeder, &mut translator);
@@ -239,9 +245,6 @@ impl<'a> Session<'a> {
         loop {
             while self.live_sent < self.scene().end {
                 self.take_turn();
-                if self.outcome.needs_fresh_copy {
-                    return;
-                }
             }
             match self.recording.scenes.get(self.durable.now + 1) {
                 Some(next) if next.restarts > self.scene().restarts => {
@@ -256,9 +259,6 @@ impl<'a> Session<'a> {
         for _ in 0..IDLE_TURNS_MAX {
             self.read_catalog(false);
             self.take_turn();
-            if self.outcome.needs_fresh_copy {
-                return;
-            }
             if self.durable.position.passed == self.scene().end && self.durable.replica.is_settled(self.scene()) {
                 self.outcome.is_done = true;
                 return;
@@ -274,9 +274,6 @@ impl<'a> Session<'a> {
 
     fn take_turn(&mut self) {
         self.translate();
-        if self.outcome.needs_fresh_copy {
-            return self.send();
-        }
         if self.manner.follows_catalog && !self.translator.is_following_catalog() {
             self.join();
         }
@@ -301,13 +298,7 @@ impl<'a> Session<'a> {
         let is_joining = self.reader.feeder().is_some() && !self.translator.is_following_catalog();
         let mut backlog_steps = if is_joining || live.is_none() { usize::MAX } else { 3 };
         loop {
-            let need = self.reader.read(&mut self.translator);
-            let is_capped = self.manner.cap_bytes < u64::MAX;
-            if is_capped && matches!(&need, Err(Interruption::Recopy(why)) if why.contains("whose bookmark is lost")) {
-                (self.outcome.needs_fresh_copy, self.outcome.is_done) = (true, true);
-                return;
-            }
-            match need.unwrap() {
+            match self.reader.read(&mut self.translator).unwrap() {
                 WalNeed::Catalog(Awaited::Texts) => self.reader.feeder().unwrap().learn_texts(Vec::new()),
                 WalNeed::Catalog(Awaited::Reading | Awaited::Glance) => self.read_catalog(false),
                 WalNeed::Room => {}
@@ -409,6 +400,7 @@ impl<'a> Session<'a> {
             durable.replica.assert_shows(&recording.scenes[shown]);
         }
         (durable.position, durable.stream_end) = (batch.source_position, batch.frame.end);
+        self.reader.note_synced_spools(batch.frame.end);
         if let Some(catalog) = batch.catalog {
             let was_current = |oid| durable.catalog.tables.get(oid).is_none_or(|table| table.rows == Rows::Current);
             self.outcome.has_copied |=
