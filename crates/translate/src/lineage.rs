@@ -38,8 +38,6 @@ pub struct Lineage {
 /// What an open transaction has done in WAL that the slot may no longer hold.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OutrunWrites {
-    /// This is all, up to here in the source's WAL.
-    pub through: Lsn,
     /// The latest id of the transaction and its subtransactions.
     pub latest_xid: SourceXid,
     /// `None` if they were too many.

@@ -97,7 +97,7 @@ impl Outrunning {
         for (xid, job) in open.iter_mut() {
             job.marks.forget_before(kept_from);
             let is_listed = start_of_outrun(xid, log).is_some();
-            let listed_through = writes_of(xid, log).map_or(job.start, |writes| job.start.max(writes.through));
+            let listed_through = job.start.max(job.listed_through);
             let has_start = !is_listed || job.start >= kept_from;
             let own = match self.resumable_from(job, has_start, end) {
                 Some(from) if from <= listed_through => from,
@@ -105,7 +105,7 @@ impl Outrunning {
                 None if listed_through >= kept_from && end.0 - listed_through.0 <= self.cap.round_bytes() => {
                     listed_through
                 }
-                from if list(xid, job, end, log) => {
+                from if list(xid, job, log) => {
                     if from.is_none() && !std::mem::replace(&mut job.has_lost_slot, true) {
                         warn!(
                             "the slot moves on without the open transaction {xid}, which has no bookmark; \
@@ -116,6 +116,7 @@ impl Outrunning {
                             "the slot moves past the start of the open transaction {xid}, so as to stay within its cap"
                         );
                     }
+                    job.listed_through = end;
                     from.unwrap_or(end)
                 }
                 _ => job.start,
@@ -155,8 +156,8 @@ impl Outrunning {
     }
 }
 
-/// Has the lineage say all that the job has written up to `end`. Returns false if it has no room for the job.
-fn list(xid: SourceXid, job: &Open, end: Lsn, log: &mut Sequencer) -> bool {
+/// Has the lineage say all that the job has written so far. Returns false if it has no room for the job.
+fn list(xid: SourceXid, job: &Open, log: &mut Sequencer) -> bool {
     if listed(log).is_none_or(|jobs| jobs.len() >= OUTRUN_MAX && !jobs.contains_key(&xid)) {
         return false;
     }
@@ -172,8 +173,9 @@ fn list(xid: SourceXid, job: &Open, end: Lsn, log: &mut Sequencer) -> bool {
         let others = || outrun_writes.values().flat_map(|it| &it.files).map(BTreeSet::len).sum::<usize>();
         files.take_if(|files| files.len() > count && files.len() + others() > FILES_LISTED_MAX);
     }
-    outrun_jobs.entry(xid).or_insert(job.start);
-    outrun_writes.insert(xid, OutrunWrites { through: end, latest_xid, files });
+    // A source that has lost some WAL gives its ids out again, so the entry may be another transaction's.
+    outrun_jobs.entry(xid).and_modify(|start| *start = job.start.min(*start)).or_insert(job.start);
+    outrun_writes.insert(xid, OutrunWrites { latest_xid, files });
     true
 }
 
