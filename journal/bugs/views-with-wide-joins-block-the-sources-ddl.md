@@ -8,4 +8,4 @@
 - **Cause:** The mirror prints each view five times in one message, which keeps its tables locked for up to 25 s. One printing took 0.3 s on PostgreSQL 15, in one run.
 - **Fix:** After 250 ms a second connection watches, and cancels the printing once anybody waits for its locks. The view is read again later.
 - **Test:** `views::a_view_that_is_slow_to_print_gives_way_to_a_migration`.
-- **Cost:** A batch of several relations may still keep its locks for two seconds. And a reading ends only when it has printed all such views, so other views of the altered table wait for that.
+- **Cost:** A reading ends only when it has printed all such views, so other views of the altered table wait for that.

@@ -1,0 +1,50 @@
+# An open job costs no slot, and at most a copy of its own tables
+
+- **Topic:** Behind PostgreSQL
+
+This changes when the slot moves in [551](551-the-slot-outruns-an-open-transaction.md), what a lost bookmark costs there, and the limits in [330](330-jobs-that-resume.md).
+
+## The problem
+
+Ordinary open transactions [lost a capped slot](bugs/open-transactions-lose-a-capped-slot.md). A [takeover](bugs/slot-passes-a-bookmark-that-the-standby-lacks.md) or a
+[restart](bugs/restart-drops-bookmarks-beyond-one-share.md) lost their bookmarks, and then [all tables were copied](bugs/job-that-cannot-resume-costs-a-copy-of-all.md).
+
+## When the slot moves
+
+From half of the cap it follows a job's latest bookmark that is synced everywhere. At three quarters it goes to one within half of the cap, or on without any.
+
+| Whose sync is awaited | Verdict |
+|---|---|
+| Any one follower's, as for commits | A near replica would answer for a far standby, which is the node that needs it |
+| The standby's alone | Its bulk lane does not say who it is, and a lone decoder that loses its disk goes on from replicas |
+| **This node's, and that of every follower heard within 10 s** | Chosen. It takes the place of the lane's ping. A slow replica costs only WAL that the cap has room for |
+
+## What a session that lacks the bookmark does
+
+The lineage lists the files that the job has written, and its latest subtransaction. It is renewed before each move of the slot, so at most once for each bookmark, or for each eighth of the cap.
+Files are listed and not tables, since the job's locks keep them their tables' until it commits. What it has altered needs no list: its commit tells that, and all of it is copied.
+
+- **Tables that it writes only later are copied too.** A row's long values may lie before the place where the session began, and an update would then look as if it had left them alone.
+- **Its savepoints may be taken for transactions,** and be outrun and listed as such. So a commit looks up each of its subtransactions.
+  One cursor must take them all, and no snapshot may rule them out, since a snapshot lists no savepoint.
+- **The session must read from the slot's place,** even if the other jobs' bookmarks are later, or the job's rows in between would be in no list.
+- **A wrong turn.** The list also said how far in the WAL it was complete. The replay found that place beyond the reader's, and after a failover it could be of another history. Each session now renews the list before it relies on it.
+
+## The size of bookmarks
+
+| Option | Verdict |
+|---|---|
+| A flag for a job that has changed | One forgotten assignment would resume an old state |
+| **A digest of the state** | Chosen. An equal state is not written again, and the bookmark names the one that has it. Each round still encodes every job |
+| Only the savepoints that are new | Not built. It is what 300 busy jobs of 5,000 savepoints need, under a small cap |
+| Placing a wide last row before the bookmark | Rejected. An update that moves a key can be overtaken, and only inserted keys are watched |
+
+## Left
+
+- A job that cannot resume is still streamed to its end, though its rows will be dropped.
+- A job that has altered a table which it writes, or has written one that is being copied, still has no bookmark. After a fault it is read again, or its tables are copied.
+- A delete that overtakes a `COPY` drops every job's spool, and not only the inserter's.
+- Small commits still wait for what a resumed job wrote during the outage.
+- The slot stands still while the second cursor reads.
+- The counts that a resumed job keeps for its savepoints stay in memory, at some ten bytes each.
+- More than 4,096 old transactions at once still hold the slot.
