@@ -30,6 +30,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A damaged voter that had led alone replaced its files with those of a removed voter](damaged-lone-voter-copies-a-removed-one.md)
 - Fixed: [The decoder dropped another subscriber's slot, and that subscriber skipped commits](decoder-drops-a-subscribers-slot.md)
 - Fixed: [The decoder rewrote its user's publication, and another subscriber lost commits](decoder-rewrites-the-users-publication.md)
+- Fixed: [A decoder with an old catalog file lost every later row of a table](decoder-with-an-old-catalog-file-loses-rows.md)
 - Fixed: [If the slot's WAL had been deleted, or the sender failed on a row, the decoder reconnected for ever](deleted-wal-stops-the-decoder-for-good.md)
 - Fixed: [After its disk had once been full, a replica kept no last copy of a halted table](disk-that-was-once-full-drops-every-last-copy.md)
 - Fixed: [A new primary that was far away was never chosen while the old one answered](distant-new-primary-is-never-chosen.md)
@@ -91,6 +92,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restart of the decoder after a restore lost a part of a new commit](restart-after-a-restore-loses-a-new-commit.md)
 - Fixed: [After a restore that went far back, no copy of the lost commits was kept](restore-far-back-keeps-no-copy.md)
 - Fixed: [After a restore from a dump, replicas showed the lost commits and nobody could save them](restore-from-a-dump-leaves-nothing-to-salvage.md)
+- Fixed: [A restore of a replica without its checkpoint dropped commits in silence](restore-of-a-replica-without-its-checkpoint-drops-commits.md)
 - Fixed: [Commits were skipped on a standby whose WAL a restored primary had overwritten](restored-primary-overwrites-its-standbys-wal.md)
 - Fixed: [A crash while a transaction with 16,384 or more cuts was being retired could lose a row](retirement-cut-in-two.md)
 - Fixed: [A savepoint that had just begun was taken for aborted](savepoint-that-just-begins-is-taken-for-aborted.md)
@@ -100,18 +102,21 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A slot that was moved to between the lost commit and the next landmark hid a restore, for good](slot-moved-a-little-hides-a-restore.md)
 - Fixed: [`source remove` dropped another subscriber's slot](source-remove-drops-a-subscribers-slot.md)
 - Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](standbys-landmark-hides-a-restore.md)
+- Fixed: [A replica deleted a store that it could not open](store-that-cannot-be-read-is-deleted-as-damaged.md)
 - Fixed: [Rows were lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
 - Fixed: [A table that was made in single-user mode never changed](table-made-in-single-user-mode-never-changes.md)
 - Fixed: [A change of the catalog while the slot was being made lost a table's later rows](table-published-while-the-slot-is-made-loses-commits.md)
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
 - Fixed: [The 33rd table to halt was in no kept copy](thirty-third-halted-table-is-in-no-kept-copy.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
+- Fixed: [A slot that skipped commits was trusted if the WAL before it could not be read](unread-wal-before-a-standbys-slot-passes.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](upgrade-breaks-a-view-and-every-backup.md)
 - Fixed: [After an upgrade, an old default failed inserts, and backups did not load](upgraded-default-makes-backups-that-do-not-load.md)
 - Fixed: [Rows were lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
 - Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](vacuum-full-makes-an-unsound-index-a-key.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](verify-destroys-a-table-on-the-source.md)
+- Fixed: [A voter with an old control file led alone, beside its group](voter-with-an-old-control-file-leads-alone.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](voters-on-old-disks-lead-until-a-follower-calls.md)
 - Fixed: [Voters that were all put back to one snapshot took writes, though their followers were ahead](voters-on-one-snapshot-take-writes.md)
 - Fixed: [With `--read wal`, commits were skipped after a restore of the source, or the decoder was stuck](wal-restored-source-skips-commits.md)
@@ -121,6 +126,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [The built-in primary freed an advisory lock before its holder's commit showed](advisory-lock-is-freed-before-its-holders-commit-shows.md)
 - Fixed: [An aggregate needed the caller's rights to its steps](aggregate-needs-the-callers-rights-to-its-steps.md)
 - Fixed: [An altered built-in configuration of text search was ignored](altered-text-search-is-ignored.md)
 - Fixed: [`= ANY (ARRAY[…])` and `LIKE` found other rows of `citext` and `char`](any-of-an-array-is-taken-for-in.md)
@@ -155,6 +161,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`<<= ANY` and `@> ANY` were syntax errors](containment-with-any-is-a-syntax-error.md)
 - Fixed: [`COPY` accepted mixed line endings](copy-accepts-mixed-line-endings.md)
 - Fixed: [`COPY` blamed the table for a missing schema](copy-blames-the-table-for-a-missing-schema.md)
+- Fixed: [A cascaded standby was given up for one dropped connection, and a stopped one awaited beside another sender](count-of-senders-misjudges-a-standby-with-no-slot.md)
 - Fixed: [A count by an index with `INCLUDE` took equal keys for the same value](count-takes-equal-keys-for-the-same-value.md)
 - Fixed: [Counting `pg_terminate_backend` ended no session](counted-terminations-end-no-session.md)
 - Fixed: [A crash of the source repeated a commit that was older than the slot](crash-repeats-a-commit-older-than-the-slot.md)
@@ -173,18 +180,21 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`verify` said "agrees" having compared nothing](documented-verify-passes-unread-tables.md)
 - Fixed: [A domain's parameter called its base type's overload](domain-parameter-calls-its-base-types-overload.md)
 - Fixed: [A domain's new constraint reached functions late](domains-constraint-reaches-functions-late.md)
+- Fixed: [A restart of the decoder forgot that the sequences were in doubt](doubt-about-sequences-ends-with-the-decoder.md)
 - Fixed: [In a block with a handler, a query is refused for an error in a branch that the source drops](dropped-branch-beside-a-handler-is-refused.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](dropped-column-read-from-cache.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](emptied-decoder-and-unfit-source-hide-a-restore.md)
 - Fixed: [A decoder that had lost its disk left lost commits shown for 30 s, while it waited for its partner](emptied-decoder-leaves-lost-commits-shown.md)
 - Fixed: [An emptied table kept its rows after a move](emptied-table-keeps-its-rows-after-a-move.md)
+- Fixed: [With endless patience, an old primary that had answered once was not awaited when it went down](endless-patience-forgets-an-old-primary.md)
 - Fixed: [An enum from single-user mode never got a new label, and reading one broke the connection](enum-from-single-user-mode-breaks-the-connection.md)
 - Fixed: [From PostgreSQL 17 on, `E'\v'` was still read as the letter](escape-v-is-read-as-a-letter.md)
 - Fixed: [An excluded column was taken for a function](excluded-column-is-taken-for-a-function.md)
 - Fixed: [The name of an excluded column silently meant another column](excluded-name-means-another-column.md)
 - Fixed: [An `EXISTS` with `LIMIT $1` computed its outputs](exists-with-a-bound-limit-runs-its-outputs.md)
 - Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](failed-session-hides-a-restore.md)
+- Fixed: [Behind one address, no commit waited for a standby](failover-behind-one-address-takes-back-shown-commits.md)
 - Fixed: [A failover that lost commits went unnoticed while a copy of all tables was pending](failover-during-a-pending-copy-hides-lost-commits.md)
 - Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](failover-inside-a-record-costs-a-copy.md)
 - **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
@@ -202,6 +212,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function that had waited past `CREATE OR REPLACE` called the old body](function-calls-an-old-body-after-its-wait.md)
 - Fixed: [A function did not cut a `name` or a `"char"`](function-does-not-cut-a-name-or-a-char.md)
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
+- Fixed: [A function ignored `plpgsql.extra_errors`](function-ignores-its-extra-errors.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](function-is-told-a-position-beyond-its-snapshot.md)
 - **Open:** [A function of one table's row takes the row of another table with the same columns](function-takes-the-row-of-another-table.md)
@@ -214,6 +225,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
+- Fixed: [A handler caught the error of a date that the source reads](handler-catches-a-date-that-the-source-reads.md)
+- Fixed: [A handler caught the error of a row that the source skips](handler-catches-a-row-that-the-source-skips.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
 - Fixed: [A handler did not run for an error that the source has in planning](handler-misses-an-error-of-planning.md)
 - Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](handler-that-only-logs-the-message-is-refused.md)
@@ -222,6 +235,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An index on an expression with 0 served one with -0](index-is-taken-for-an-expression-with-minus-zero.md)
 - Fixed: [An index of a float's text missed rows while `extra_float_digits` was under 1](index-of-a-floats-text-misses-rows.md)
 - Fixed: [An index on a function was built in UTC](index-on-a-function-is-built-in-utc.md)
+- Fixed: [An index that was made invalid first, and unready afterwards, stayed a key](index-switched-off-in-two-steps-goes-unseen.md)
 - Fixed: [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [An inlined `BETWEEN` drew its argument twice](inlined-between-draws-its-argument-twice.md)
@@ -234,9 +248,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`json_agg` of a function's rows lacked its line breaks](json-agg-of-a-functions-rows-lacks-its-line-breaks.md)
 - Fixed: [`json_agg` of an outer query's whole row was aggregated in the subquery](json-agg-of-an-outer-row.md)
 - Fixed: [A JSON array was expanded before its guard](json-array-is-expanded-before-its-guard.md)
+- Fixed: [The JSON of `pg_index` had its columns as a string](json-of-an-index-has-its-columns-as-a-string.md)
 - Fixed: [`jsonb_to_record` of NULL dropped the row](json-to-record-of-null-drops-the-row.md)
 - Fixed: [A JSON view was refused for an excluded column that it does not use](json-view-without-the-excluded-column-is-refused.md)
 - Fixed: [Outside UTF-8, a computed `jsonb` had its keys in another order, and a long name was cut elsewhere](jsonb-orders-its-keys-by-utf-8.md)
+- Fixed: [A key that returned beside a `GRANT` left a row doubled](key-that-returns-beside-a-grant-doubles-a-row.md)
 - Fixed: [A replica that was behind went on showing lost commits, and more of them, after the decoder had found the loss](lagging-replica-shows-lost-commits.md)
 - Fixed: [A hand-over that arrived late elected a leader within the old one's lease](late-hand-over-ends-a-lease.md)
 - Fixed: [A `LATERAL` subquery was refused if only its own subqueries used the tables before it](lateral-with-only-inner-references-is-refused.md)
@@ -246,6 +262,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](limited-cancel-query-is-refused.md)
 - Fixed: [`char(3) IN ('a'::name, ' ')` gave a row too many](list-of-a-name-and-a-character-gives-an-extra-row.md)
 - Fixed: [A literal beside an array of a domain was not rounded](literal-beside-an-array-of-a-domain.md)
+- Fixed: [A literal in a polymorphic call skipped its domain's precision and check](literal-skips-the-domain-of-a-polymorphic-call.md)
 - Fixed: [`LOCK TABLE` needed no grant](lock-table-needs-no-grant.md)
 - Fixed: [A setting in a login's options kept its backslashes](login-options-keep-their-backslashes.md)
 - Fixed: [A login trigger finds in `pg_settings` the old value of what it has just set](login-trigger-reads-old-pg-settings.md)
@@ -258,6 +275,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A lost migration showed for as long as the fresh copy lasted](lost-migration-is-shown-during-the-fresh-copy.md)
 - Fixed: [A materialized view did not hide a view of its name](materialized-view-does-not-hide-a-view.md)
 - Fixed: [Behind a standby, `max_staleness` went by the wrong primary after a failover](max-staleness-passes-behind-a-standby-that-was-left-behind.md)
+- Fixed: [`max_staleness` passed on the old primary for a second after its address had moved](max-staleness-passes-on-the-old-primary.md)
 - Fixed: [Behind a standby whose primary is not in the URL, `max_staleness` trusted two servers' clocks](max-staleness-trusts-two-servers-clocks.md)
 - Fixed: [The mirror misprinted a view, and missed new roles](mirror-gives-wrong-catalog-answers.md)
 - Fixed: [An aggregate whose moving form disagrees with its plain form gives the plain form's result](moving-aggregate-uses-its-plain-form.md)
@@ -267,6 +285,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function outside the search path closed its built-in namesake](namesake-off-the-path-closes-a-built-in.md)
 - Fixed: [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A new sequence "did not exist" for a moment](new-sequence-does-not-exist.md)
+- Fixed: [With `max_source_silence = 0`, a wait could pass too soon after a restore](no-bound-on-silence-skips-the-proof-of-a-wait.md)
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](oid-outgrows-32-bits.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](old-decoder-leaves-lost-commits-shown.md)
 - Fixed: [`ON CONFLICT` straight after a select list was a syntax error](on-conflict-after-a-select-list.md)
@@ -282,10 +301,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An outer table's `*` in a subquery is `42P01`](outer-tables-star-is-called-missing.md)
 - Fixed: [A row variable ignored its type's own cast](own-cast-is-ignored-for-a-row-variable.md)
 - Fixed: [A literal default was read again by each session that inserts](own-defaults-are-read-again.md)
-- **Open:** [With `pg_catalog` late in the search path, a built-in configuration of text search is used in place of the source's own of that name](own-text-search-configuration-hides-no-built-in-one.md)
+- Fixed: [With `pg_catalog` late in the search path, a built-in configuration of text search stood in for the source's own](own-text-search-configuration-hides-no-built-in-one.md)
 - Fixed: [A page called its function for rows past its limit](page-calls-its-function-for-rows-past-the-limit.md)
 - Fixed: [Paging changed which rows `DISTINCT ON` kept](paging-changes-the-rows-of-distinct-on.md)
 - Fixed: [A parameter in a `FILTER` lost its time of day](parameter-in-a-filter-loses-its-time-of-day.md)
+- Fixed: [A parameter that was declared as `"char"` or `name` kept all its text](parameter-of-a-short-string-type-is-not-cut.md)
 - Fixed: [A parameter that a subquery shares could not have two integer types beside it](parameter-shared-with-a-subquery.md)
 - Fixed: [A function in a parenthesised join did not see the table before it](parenthesised-join-does-not-see-the-table-before-it.md)
 - Fixed: [The parser read some rare forms otherwise than PostgreSQL](parser-reads-rare-forms-otherwise.md)
@@ -393,6 +413,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A bound body needed `USAGE` on its schemas](standard-body-needs-usage-on-its-schemas.md)
 - Fixed: [A function's body in the standard's form took its arguments' collation](standard-body-takes-its-arguments-collation.md)
 - Fixed: [A standby that was always a second behind was never waited for](standby-a-second-behind-is-never-waited-for.md)
+- Fixed: [A standby that stalled as the decoder reconnected was given up in silence](standby-is-given-up-in-silence-at-a-reconnection.md)
+- Fixed: [A standby of another history counted as having received our commits](standby-of-another-history-counts-as-having-received.md)
 - Fixed: [A function's `*` was refused for another table's excluded column](star-of-another-table-is-refused-in-a-function.md)
 - Fixed: [A replica that started behind a lagging standby answered without earlier commits](starting-replica-answers-behind-a-lagging-standby.md)
 - Fixed: [A `FOR UPDATE` portal that locks step by step tested each row twice](stepping-portal-tests-rows-twice.md)
@@ -410,6 +432,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](timeline-hides-a-restore.md)
 - Fixed: [`to_json` ignored an enum's own cast](to-json-ignores-an-enums-own-cast.md)
 - Fixed: [A select list could not begin with a column named `top`](top-is-taken-for-a-keyword.md)
+- Fixed: [A threshold of `pg_trgm` was empty after a reset, and had no bounds](trigram-threshold-is-empty-after-a-reset.md)
 - Fixed: [`ts_rank` differed in its last digits behind PostgreSQL 19](ts-rank-differs-behind-19.md)
 - Fixed: [A copy that ran beside the source could pass for its promoted standby](twin-passes-for-a-clean-failover.md)
 - Fixed: [Two policies with two overloads of one function closed their table](two-policies-with-two-overloads-close-the-table.md)
@@ -430,6 +453,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An unrelated migration aborted a report on a view](unrelated-migration-aborts-a-report-on-a-view.md)
 - **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
 - Fixed: [An unused window's keys were never computed](unused-windows-keys-are-not-computed.md)
+- Fixed: [A table was counted only after an insert](updates-and-deletes-start-no-count.md)
 - Fixed: [An upgrade from 0.1.0 changed a view's meaning](upgrade-changes-a-views-meaning.md)
 - Fixed: [After an upgrade from 0.1.0, a view read a new system view in place of the user's table](upgrade-hides-a-table-behind-a-new-system-view.md)
 - Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](upgrade-turns-a-view-to-a-new-system-table.md)
@@ -454,12 +478,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`WAIT FOR LSN` succeeded on a history that a restore had left](wait-for-lsn-across-a-fork.md)
 - Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](wait-for-lsn-between-two-restores.md)
 - Fixed: [The documented wait for one's own write missed an asynchronous commit](wait-for-lsn-misses-an-asynchronous-commit.md)
+- Fixed: [A wait passed after an address had moved, if the URL had two hosts](wait-passes-after-an-address-moves-beside-another-host.md)
 - Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](wait-passes-behind-a-standby-of-a-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passes too soon behind a cascaded standby whose primary was restored and is not in the decoder's URL](wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed just after a promotion, while the old primary still ran](wait-passes-just-after-a-promotion-beside-the-old-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](wait-passes-on-a-lost-history.md)
 - Fixed: [`WAIT FOR LSN` passed on the old primary's word after its address had moved](wait-passes-on-the-old-primary-after-its-address-moves.md)
+- Fixed: [A wait passed on the old primary while the new one refused the decoder, or was slow or silent](wait-passes-while-the-new-primary-cannot-be-asked.md)
 - Fixed: [A write tested a wide row twice if it had to wait for it](waited-for-wide-row-is-tested-twice.md)
+- Fixed: [Behind a standby, waits passed for ever after the primary's address had moved](waits-pass-behind-a-standby-after-the-primarys-address-moves.md)
 - Fixed: [With `--read wal`, a database that was swapped back kept the other one's rows](wal-database-swapped-back-keeps-the-others-rows.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](waymark-hides-an-undone-restore.md)
 - Fixed: [Beside a `LATERAL` subquery, `WHERE` was asked before `ON`](where-comes-before-on-beside-a-lateral.md)
@@ -472,9 +499,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 - Fixed: [Without credentials, any user of the machine read every table](any-local-user-reads-every-table.md)
 - Fixed: [A mistake in the `--config` file prints the source's password](bad-config-prints-the-password.md)
+- Fixed: [A bare column with a wrong letter excluded nothing](bare-column-with-a-wrong-letter-excludes-nothing.md)
 - Fixed: [A bare entry of `--exclude-columns` that matched nothing was silent](bare-excluded-column-that-matches-nothing-is-silent.md)
 - Fixed: [Behind the built-in primary, exclusions were accepted and ignored](built-in-primary-ignores-exclusions.md)
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
+- Fixed: [The catalog's checkpoint kept an excluded default whose column number an open transaction had reused](checkpoint-keeps-a-default-whose-column-number-is-reused.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
 - **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
 - Fixed: [The count of reports told a role how many rows a view or a function hides](count-of-reports-tells-of-hidden-rows.md)
@@ -494,7 +523,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An excluded table was replicated if it was renamed after a decoder's short first start](excluded-table-renamed-after-a-short-first-start-is-replicated.md)
 - Fixed: [An `--exclude` that matched no table was accepted in silence](exclusion-that-matches-nothing-is-silent.md)
 - Fixed: [`EXPLAIN ANALYZE` showed values that a view hides](explain-analyze-shows-denied-values.md)
-- **Open:** [Whether `EXPLAIN ANALYZE` is refused tells a role if a view hides many rows](explain-analyze-tells-of-a-views-hidden-rows.md)
+- Fixed: [Whether `EXPLAIN ANALYZE` was refused told a role if a view hides many rows](explain-analyze-tells-of-a-views-hidden-rows.md)
 - Fixed: [`EXPLAIN` showed the result of a closed function](explain-shows-a-closed-functions-result.md)
 - Fixed: [A row that was never fetched set the tenant](fetchval-sets-the-tenant-of-a-row-it-never-got.md)
 - Fixed: [A kept call had a table's old columns](function-keeps-a-columns-old-type.md)
@@ -502,6 +531,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A guard beside a volatile call was never called](guard-beside-a-volatile-function-is-never-called.md)
 - Fixed: [A materialized query's guard was dropped unless it made the call itself](guard-in-a-materialized-query-is-still-dropped.md)
 - Fixed: [A guard was not called in an unread column of `VALUES`, a limited union or a materialized window](guard-in-values-or-a-limited-union-is-not-called.md)
+- Fixed: [A handler caught the conversion of its function's result](handler-catches-the-conversion-of-a-result.md)
 - Fixed: [pg_has_role stayed true in an open transaction](has-role-stays-true-in-an-open-transaction.md)
 - Fixed: [A held cursor missed the last SET before its commit](held-cursor-misses-the-last-set-before-its-commit.md)
 - Fixed: [The hint for a user with no role dropped that user's limits](hint-for-a-locked-out-user-opens-every-table.md)
@@ -520,6 +550,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The look at what planning would run misses casts and negators](look-at-planned-code-misses-casts.md)
 - Fixed: [A decoder that lost its disk sent a column that was being kept off](lost-decoder-disk-forgets-a-kept-off-column.md)
 - Fixed: [A mistyped list of columns excluded nothing](mistyped-column-list-excludes-nothing.md)
+- Fixed: [A narrowed copy kept a column whose exclusion arrived before its table's definition](narrowed-copy-keeps-a-column-whose-exclusion-came-first.md)
 - Fixed: [A narrowed copy kept an excluded column after a swap of names](narrowed-copy-keeps-an-excluded-column-after-a-rename.md)
 - Fixed: [A decoder on a new disk sends what was kept off, if no replica tells it in time](new-decoder-disk-with-no-replica-forgets-protections.md)
 - Fixed: [A decoder on a new disk sent an excluded column that had been renamed](new-disk-sends-a-renamed-column.md)
@@ -535,6 +566,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind PgBouncer, a tenant got another tenant's schema](pgbouncer-gives-a-tenant-another-tenants-schema.md)
 - Fixed: [A later error in a pipeline undid DISCARD ALL](pipelined-discard-all-is-undone.md)
 - **Open:** [To plan a copy's query, PostgreSQL runs a function in the table's index, and not always with its owner's rights](planning-a-copy-runs-a-users-function.md)
+- Fixed: [A policy showed later rows by a privilege that had been revoked](policy-goes-by-a-revoked-privilege.md)
 - Fixed: [A policy on a whole row ignored an excluded column](policy-on-a-partial-row.md)
 - Fixed: [A policy's error quoted a hidden row](policys-error-quotes-a-hidden-row.md)
 - Fixed: [A policy's function went by memberships older than the rows](policys-function-goes-by-old-memberships.md)
@@ -542,6 +574,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A removed user's connections lived on](removed-user-stays-connected.md)
 - Fixed: [After SET ROLE, a renamed role kept its old name](renamed-role-keeps-its-old-name.md)
 - Fixed: [What was kept off reached replicas through a row type, or a new table](repack-log-shows-an-excluded-column.md)
+- Fixed: [`RETURN current_user` gave the role, and not the variable of that name](returned-variable-is-taken-for-the-sessions-user.md)
 - Fixed: [A revoked built-in function still ran behind an operator, a cast or PL/pgSQL's EXECUTE](revoked-built-in-function-runs-where-it-is-not-named.md)
 - Fixed: [Revoked built-in functions still ran](revoked-built-in-functions-still-run.md)
 - Fixed: [A catalog that the source has closed stays open on replicas](revoked-catalog-stays-readable.md)
@@ -549,6 +582,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A revoked function still ran in an open transaction](revoked-function-runs-in-an-open-transaction.md)
 - Fixed: [A revoked `set_config` still changed the tenant](revoked-set-config-still-changes-the-tenant.md)
 - Fixed: [A revoked `pg_sleep` or `generate_series` ran again](revoked-sleep-and-series-run-again.md)
+- Fixed: [The record of statements was open under its other names](revoked-statements-are-read-under-another-name.md)
 - Fixed: [`BYPASSRLS` that was taken and given back between two readings went unseen](role-altered-and-restored-between-readings.md)
 - Fixed: [With credentials, a login that was no role read every table unless a list said otherwise](roles-txt-with-a-bom-opens-the-first-login.md)
 - Fixed: [A table that was rotated unseen, and then got a new owner, was replicated](rotated-table-with-a-new-owner-escapes-its-exclusion.md)
@@ -574,6 +608,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A decoder that was upgraded from 0.1.0 forgot, with its disk, to keep rows under row security off the nodes](upgraded-decoder-forgets-row-security-with-its-disk.md)
 - **Open:** [A stream from 0.1.0 spools the rows of a job that enables row security](upgraded-stream-spools-a-job-that-enables-row-security.md)
 - Fixed: [`freshet user` commands that ran at once undid each other](user-commands-at-once-undo-each-other.md)
+- Fixed: [A variable of `regclass` was plain text, and so no longer guarded dynamic SQL](variable-of-regclass-is-plain-text.md)
 - Fixed: [A view dropped its revoked sort key, and showed other rows](view-drops-its-revoked-sort-key-and-shows-other-rows.md)
 - Fixed: [A view was stored as other SQL than it was given](view-text-is-not-what-was-given.md)
 - Fixed: [A view that masks a column by role showed it to an outsider](view-that-asks-for-a-role-answers-wrongly.md)
@@ -697,6 +732,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Writers that wait for a wide row hold up all reads of other wide rows](lock-waiters-block-reads-of-wide-rows.md)
 - Fixed: [After a failover behind a proxy, the decoder does not log in for minutes](logins-stay-throttled-after-a-failover-behind-a-proxy.md)
 - Fixed: [A query with more than 128 joins in a chain never ended](long-chain-of-joins-never-ends.md)
+- Fixed: [A long name of a type overflowed the stack](long-name-of-a-type-kills-the-replica.md)
 - Fixed: [Two long statements that wait for a row stop other tables' writers](long-statements-of-jobs-stop-other-writers.md)
 - **Open:** [A loop that polls the position by a subquery runs until it is cancelled](loop-that-polls-the-position-by-a-subquery-never-ends.md)
 - Fixed: [Replicas stopped answering if the source lost the slot and restarted, though it had lost no commit](lost-slot-and-a-restart-stop-replicas.md)
@@ -710,6 +746,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A SELECT from nested views overflowed the stack, and the replica aborted](nested-views-overflow-the-stack.md)
 - Fixed: [Two new fields made an upgraded decoder copy all tables](new-overrides-break-format-8s-patches.md)
 - Fixed: [A leader whose disk is out of inodes halts](no-inodes-halts-the-leader.md)
+- Fixed: [A decoder or replica without a folder of its stream halted at every start](node-without-a-folder-of-its-stream-halts.md)
 - Fixed: [With `standard_conforming_strings = off` on the source, the decoder never connects again](nonstandard-strings-stop-the-decoder.md)
 - Fixed: [A lone decoder's old disk, with a restart of the source or a lost slot, made every replica fill itself again](old-decoder-disk-and-a-restart-wipe-replicas.md)
 - Fixed: [A lone decoder on an old disk, beside an open job, made every replica fill itself again](old-decoder-disk-beside-an-open-job-wipes-replicas.md)
@@ -751,6 +788,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Jobs that have been rolled back fill the decoder's disk again and again](rolled-back-jobs-fill-the-disk-again.md)
 - Fixed: [Long values that have been rolled back to a savepoint are spilled again and again](rolled-back-savepoints-fill-the-disk-again.md)
 - Fixed: [Schemas that many roles may use killed the decoder](schemas-that-many-roles-may-use-kill-the-decoder.md)
+- Fixed: [A query that built a missing index ignored timeouts and cancels](search-that-builds-its-index-ignores-its-timeout.md)
 - Fixed: [A second cluster with the same slot name takes the first one's slot at its next restart](second-cluster-takes-the-slot.md)
 - Fixed: [One report halts a replica that may open only 1,024 files](segments-use-up-open-files.md)
 - Fixed: [A session panicked as its leader stepped down](session-panics-as-its-leader-steps-down.md)
@@ -832,6 +870,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A GIN index took thirty times a document's size, outside the budget](gin-index-takes-thirty-times-a-documents-size.md)
 - Fixed: [An idle transaction in another database kept the catalog polled, so that migrations cost copies](idle-transaction-makes-every-migration-cost-a-copy.md)
 - Fixed: [An index on a wrapper of `text::date` was not used](index-on-a-date-wrapper-is-no-longer-used.md)
+- Fixed: [An index on an expression was built under an id that no query used](index-on-an-expression-is-built-twice.md)
 - Fixed: [No index was built under a `CREATE COLLATION`](index-under-the-sources-own-collation-is-never-built.md)
 - Fixed: [A resumed job was read from its start if an older one had just ended](job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A job with a savepoint for each long value is not streamed](job-of-savepoints-and-long-values-is-not-streamed.md)
@@ -877,6 +916,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Prepared calls kept their functions outside the budget](prepared-calls-keep-their-functions-outside-the-budget.md)
 - Fixed: [Prepared `SELECT *` statements overran the budget](prepared-select-star-overruns-the-budget.md)
 - Fixed: [A primary goes far over `--memory` with a few ordinary sessions](primary-memory-outside-the-budget.md)
+- Fixed: [Quoting a text again and again took memory without bound](quoting-again-and-again-has-no-bound.md)
 - Fixed: [`RAISE` built its message outside the budget](raise-builds-its-message-outside-the-budget.md)
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](ranges-of-a-copy-overrun-a-thin-link.md)
 - Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](reads-queue-behind-jobs-for-wide-rows.md)
@@ -951,6 +991,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Fetching one row is refused if that row changes a setting twice](fetchval-of-one-row-that-sets-twice-is-refused.md)
 - Fixed: [A short query did not wait for its function's table](function-does-not-wait-for-its-table.md)
 - Fixed: [A grant on a built-in function failed `pg_dump`](grant-on-a-built-in-function-fails-pg-dump.md)
+- Fixed: [An error whose handler was skipped passed for the application's own mistake](handler-is-skipped-and-its-error-reaches-the-client.md)
 - Fixed: [The timeout for idle transactions ended a session that had only prepared a statement](idle-timeout-ends-a-session-that-only-prepared.md)
 - **Open:** [The information schema's options of foreign objects are refused](information-schema-options-are-refused.md)
 - Fixed: [`information_schema.parameters` is refused](information-schema-parameters-is-refused.md)

@@ -31,9 +31,12 @@ pub(crate) struct Exclusions {
 impl Exclusions {
     /// `now` is the table's present definition, unless it has been dropped.
     pub fn of(oid: Option<u32>, now: Option<&Table>, protections: &Protections) -> Exclusions {
-        let listed = oid.map(|oid| protections.kept_off.columns_of(oid).map(u16::cast_signed).collect());
+        let listed: Option<BTreeSet<_>> =
+            oid.map(|oid| protections.kept_off.columns_of(oid).map(u16::cast_signed).collect());
+        // A session lists its exclusions in its first frame, and the definition that lacks those columns comes later.
+        let is_unlisted = |number: &i16| listed.as_ref().is_none_or(|listed| !listed.contains(number));
         Exclusions {
-            shown: now.iter().flat_map(|now| now.column_numbers()).collect(),
+            shown: now.iter().flat_map(|now| now.column_numbers()).filter(is_unlisted).collect(),
             listed: listed.or(now.is_none_or(|now| now.excluded_columns.is_empty()).then(BTreeSet::new)),
             names: protections.choices.excluded_columns.iter().map(|it| it.column.clone()).collect(),
         }
@@ -139,5 +142,32 @@ impl Writer<'_> {
         self.store.admit_bulk().await;
         self.env.room.check()?;
         Ok(self.store.apply(&[(Lsn::FIRST, std::mem::take(&mut self.batch).into())])?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_types::choices::ColumnName;
+    use freshet_types::{Column, Type};
+
+    use super::*;
+
+    /// A session's first frame may have its exclusions alone. The definition follows in the next.
+    #[test]
+    fn a_column_goes_though_its_exclusion_arrives_before_its_tables_definition() {
+        let columns = Vec::from(["id", "note", "card"].map(|name| Column::new(name, Type::Text)));
+        let before = Table { columns, ..Table::new(TableId(9), "orders") };
+        let after =
+            Table { columns: before.columns[..2].into(), excluded_columns: vec!["card".into()], ..before.clone() };
+        let mut protections = Protections::default();
+        let (schema, table, column) = ("public".into(), "orders".into(), "card".into());
+        protections.choices.excluded_columns.insert(ColumnName { schema, table, column });
+        protections.kept_off.0.insert((16400, 3), "card".into());
+
+        let [early, late] = [&before, &after].map(|now| Exclusions::of(Some(16400), Some(now), &protections));
+        let mut narrowed = before.clone();
+        leave_out_excluded_columns(&mut narrowed, &early);
+        assert_eq!((narrowed.columns.len(), narrowed.excluded_columns), (2, after.excluded_columns));
+        assert_eq!(early.to_texts(), late.to_texts(), "the copy would be written a second time");
     }
 }

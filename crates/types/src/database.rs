@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 
 use crate::columnar::{ColumnScan, Wanted};
-use crate::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
+use crate::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan, Interruptible};
 use crate::memo::Memo;
 use crate::{
     Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, SqlState, Table, TableId, TableState, Timestamp, WideRows,
@@ -83,7 +83,7 @@ pub trait Database: Send + Sync {
     }
 
     /// Returns once the primary has said, after this call, that it is in the history which this node
-    /// shows. A replica asks nobody if `silence_max` is zero, and else fails as [`Database::check_silence`] does.
+    /// shows. Meanwhile a replica fails as [`Database::check_silence`] does.
     async fn confirm_history(&self, _silence_max: Duration) -> SqlResult<()> {
         Ok(())
     }
@@ -239,6 +239,7 @@ pub trait View: Send + Sync {
         _table: TableId,
         _index: &Arc<dyn Index>,
         _ranges: &[EntryRange],
+        _interrupt: &dyn Interruptible,
     ) -> Option<IndexEstimate> {
         None
     }

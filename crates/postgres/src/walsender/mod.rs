@@ -7,6 +7,7 @@
 //! ends a session that the server's setting has come to name, and a position is reported only once it has looked since.
 
 pub(crate) mod gatherer;
+pub(crate) mod host_receipts;
 pub(crate) mod long_defaults;
 mod pacing;
 pub(crate) mod prober;
@@ -15,6 +16,7 @@ pub(crate) mod sender_room;
 pub(crate) mod standby_lag;
 pub(crate) mod standby_receipts;
 mod traffic;
+pub(crate) mod unnamed_standbys;
 pub(crate) mod xact_status;
 
 use std::collections::VecDeque;

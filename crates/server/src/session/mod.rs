@@ -110,7 +110,7 @@ impl<'a> Session<'a> {
 
     /// Returns when the client leaves, or with the reason why it can be served no more. Either way an
     /// open transaction is rolled back.
-    pub async fn run(mut self) -> SqlResult<()> {
+    pub async fn run(&mut self) -> SqlResult<()> {
         Box::pin(self.run_login_triggers()).await?;
         self.ready();
         // This makes the socket this task's, before any courier can write to it.
@@ -321,6 +321,7 @@ impl<'a> Session<'a> {
         self.context.session.has_cursors = !self.context.session.in_transaction && self.has_held_cursors();
         self.context.session.allows_nested_loops = self.settings.now().allows_nested_loops();
         self.context.session.allows_index_scans = self.settings.now().allows_index_scans();
+        self.context.session.confirms_waits = self.settings.now().confirms_waits();
         self.context.session.max_staleness = self.settings.now().max_staleness();
         self.context.session.max_source_silence = self.settings.now().max_source_silence();
         let timeout = self.settings.now().statement_timeout().into_iter().chain(self.transaction_time_left()).min();

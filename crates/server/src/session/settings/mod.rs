@@ -25,7 +25,7 @@ use pgwire::messages::startup::ParameterStatus;
 use self::known::{SETTINGS, find};
 use self::unfollowed::Unfollowed;
 pub use self::values::{SERIALIZABLE, isolation_level, isolation_of, on_or_off};
-use self::values::{conventions, least_duration, message_level, search_path};
+use self::values::{conventions, custom_value, least_duration, message_level, search_path};
 use crate::client::Severity;
 use crate::limits::Limits;
 use crate::source_defaults::SourceDefaults;
@@ -62,6 +62,7 @@ struct Values {
     log_min_duration: Option<Duration>,
     default_isolation: &'static str,
     default_read_only: bool,
+    confirms_waits: bool,
     allows_nested_loops: bool,
     allows_index_scans: bool,
     least_message: Option<Severity>,
@@ -224,6 +225,7 @@ impl Settings {
                 SERIALIZABLE => SERIALIZABLE,
                 level => isolation_level(level).expect(CHECKED),
             },
+            confirms_waits: switch(texts.get("confirm_waits")).expect(CHECKED),
             allows_nested_loops: switch(texts.get("enable_nestloop")).expect(CHECKED),
             allows_index_scans: switch(texts.get("enable_indexscan")).expect(CHECKED),
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
@@ -289,7 +291,8 @@ impl Settings {
 
     fn with_custom(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
         let (name, at_login) = (name.to_ascii_lowercase(), &self.0.others_at_login);
-        let value = value.or(at_login.custom.get(&name).map(String::as_str)).unwrap_or_default();
+        let checked = value.map(|value| custom_value(&name, value)).transpose()?;
+        let value = checked.as_deref().or(at_login.custom.get(&name).map(String::as_str)).unwrap_or_default();
         let settings = self.with_others(|others| drop(others.custom.insert(name.clone(), value.to_owned())));
         let mut placeholders = self.0.others.placeholders.lock();
         let has_room = placeholders.contains(&name)
@@ -398,6 +401,11 @@ impl Settings {
 
     pub fn default_isolation(&self) -> &'static str {
         self.0.default_isolation
+    }
+
+    /// Whether a wait for a bare LSN has the source confirm its history.
+    pub fn confirms_waits(&self) -> bool {
+        self.0.confirms_waits
     }
 
     /// Whether a query may run as a short plan.

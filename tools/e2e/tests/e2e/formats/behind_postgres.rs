@@ -17,7 +17,7 @@ use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::overrides::Overrides;
 use freshet_types::settings::DatabaseSettings;
-use freshet_types::{Format, Frame, KeyRange, Lsn, Record, SourcePosition, TableState, Value};
+use freshet_types::{Format, Frame, KeyRange, Lsn, Record, TableState, Value};
 
 use super::recording::{copy_directory, files};
 use super::{SAMPLED, samples};
@@ -122,7 +122,7 @@ fn the_patches_in_a_samples_log_add_up_to_its_catalog() {
         let mut catalog = Catalog::default();
         for located in frames.iter().flat_map(|frame| frame.records().unwrap()) {
             if let Record::Commit { changes, .. } = located.record
-                && let Some(patch) = SourcePosition::note_in(&changes).filter(|patch| !patch.is_empty())
+                && let Some(patch) = catalog_patch::Note::of(&changes).map(|it| it.patch).filter(|it| !it.is_empty())
             {
                 catalog = catalog_patch::patched(&catalog, patch).unwrap();
             }
