@@ -16,7 +16,10 @@ use crate::connection::{Connection, array, from_json, in_time};
 #[derive(Debug, Deserialize)]
 pub(crate) struct Writers {
     holders: Vec<Holder>,
-    /// All transactions count that come before the `next`. So it is on a standby, which does not see its primary's locks.
+    /// A standby does not see its primary's locks, so there all transactions count that come before the `next`.
+    on_standby: bool,
+    /// So they do here, whatever they write.
+    #[serde(skip)]
     pub awaits_all: bool,
     next: u64,
     /// The oldest transaction that is running. A prepared one outlasts a standby's promotion.
@@ -55,7 +58,7 @@ impl Writers {
              )
              SELECT coalesce(json_object_agg(oid, json_build_object(
                  'holders', ARRAY(SELECT holder FROM held WHERE relation = oid),
-                 'awaits_all', pg_is_in_recovery(),
+                 'on_standby', pg_is_in_recovery(),
                  'next', pg_snapshot_xmax(now)::text::int8 + age(pg_snapshot_xmax(now)::xid),
                  'oldest', pg_snapshot_xmin(now)::text::int8,
                  'bytes', coalesce(
@@ -86,7 +89,7 @@ impl Writers {
     }
 
     pub fn have_ended(&self, now: &Writers) -> bool {
-        let has_passed = !self.awaits_all || now.oldest >= self.next;
+        let has_passed = !(self.on_standby || self.awaits_all) || now.oldest >= self.next;
         has_passed && self.first_remaining(now).is_none()
     }
 
@@ -114,7 +117,14 @@ mod tests {
     #[test]
     fn a_writer_is_still_awaited_if_preparing_has_changed_its_id() {
         let holder = |id: &str| Holder { virtual_id: id.into(), process: None, xids: Vec::new() };
-        let held_by = |id: &str| Writers { holders: vec![holder(id)], awaits_all: false, next: 0, oldest: 0, bytes: 0 };
+        let held_by = |id: &str| Writers {
+            holders: vec![holder(id)],
+            on_standby: false,
+            awaits_all: false,
+            next: 0,
+            oldest: 0,
+            bytes: 0,
+        };
         let have_ended = ["3/7", "-1/740", "4/2"].map(|later| held_by("3/7").have_ended(&held_by(later)));
         assert_eq!(have_ended, [false, false, true]);
     }

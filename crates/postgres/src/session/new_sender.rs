@@ -117,7 +117,7 @@ impl NewSender {
             let Some(Awaited { writers: awaited, at, are_all }) = self.awaited.get(&oid) else {
                 let are_all =
                     log.catalog().tables[&oid].migrations.as_ref().is_some_and(|it| it.may_overlap_any_writer());
-                writers.awaits_all |= are_all;
+                writers.awaits_all = are_all;
                 self.awaited.insert(oid, Awaited { writers, at, are_all });
                 continue;
             };
