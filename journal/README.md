@@ -60,6 +60,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [240](240-values-that-can-grow.md) Stored values that can grow, and reading format 7
 - [241](241-what-the-stream-says-of-a-commit.md) What the stream says of a commit, and where later needs fit
 - [710](710-files-that-must-agree.md) Files that must agree
+- [740](740-a-links-own-delay.md) A link's own delay
 
 ## The store
 
@@ -292,7 +293,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [540](540-patches-of-the-mirror.md) The mirror gets patches, and resumes
 - [541](541-what-a-fault-still-waited-for.md) What a fault still waited for
 - [550](550-replicas-that-come-and-go.md) Replicas that come and go, and one that is full
-- [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction
+- [551](551-the-slot-outruns-an-open-transaction.md) The slot outruns an open transaction *(superseded)*
 - [552](552-a-copy-beside-open-writers.md) A copy beside open writers
 - [553](553-pgoutput-tables-that-come-late.md) With `pgoutput`, tables that come late
 - [560](560-packers-and-cheaper-rows.md) Packers, rows with no `Value`, and a commit that reuses its memory
@@ -305,6 +306,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [720](720-one-check-for-every-position.md) One check for every position
 - [721](721-what-counts-as-a-receipt.md) What counts as a standby's receipt
 - [722](722-standbys-that-the-url-does-not-name.md) Standbys that the URL does not name
+- [741](741-a-job-costs-only-its-own-tables.md) An open job costs no slot, and at most a copy of its own tables
 
 ## Security
 

@@ -275,6 +275,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A lone `OUT` parameter of a row type was its first field](lone-out-parameter-of-a-row-type-is-its-first-field.md)
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
 - Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](long-names-ignore-the-encoding.md)
+- Fixed: [A long value that was written to `information_schema` could go to another table's row](long-value-of-the-information-schema-goes-to-another-row.md)
 - Fixed: [Replicas showed lost commits for 30 s more if the active decoder was lost with the primary](lossy-failover-with-a-decoder-lost-shows-lost-commits.md)
 - Fixed: [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
 - Fixed: [A kept call ran a body that a restore had lost](lost-function-still-runs-after-a-restore.md)
@@ -624,6 +625,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## Harm to the source
 
 - Fixed: [While `pg_class` is locked for minutes, abandoned logins take all the source's connections](abandoned-logins-take-all-the-sources-connections.md)
+- Fixed: [Only a view that was printed alone gave way to a migration](batch-of-views-does-not-give-way.md)
 - **Open:** [The end of a busy table's copy can hold one snapshot for long](busy-tables-copy-holds-one-long-snapshot.md)
 - Fixed: [A decoder on an empty disk that changes to `--read wal` leaves its logical slot behind](change-of-front-end-leaves-our-slot.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](commits-with-an-origin-use-up-transaction-ids.md)
@@ -852,6 +854,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The decoder held the text of every function at once](decoder-holds-every-functions-text-at-once.md)
 - Fixed: [A decoder with the least budget passed it, as the program had grown](decoder-outgrew-its-least-budget.md)
 - Fixed: [Cleaning up after rows with long keys took a primary over its budget](deleting-rows-with-long-keys-overruns-the-primary.md)
+- Fixed: [A switch of the WAL within a savepoint had all tables copied](dropped-wal-switch-costs-a-copy-of-all.md)
 - Fixed: [Ended transactions gathered for as long as one vacuum took](ended-transactions-gather-during-one-vacuum.md)
 - Fixed: [Large transactions that write many tables take a replica over its budget between two vacuums](ended-transactions-pile-up-between-vacuums.md)
 - Fixed: [With `pgoutput`, migrations that never paused held replicas back until they ended](endless-migrations-hold-replicas-back.md)
@@ -880,6 +883,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [No index was built under a `CREATE COLLATION`](index-under-the-sources-own-collation-is-never-built.md)
 - Fixed: [A resumed job was read from its start if an older one had just ended](job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A job with a savepoint for each long value is not streamed](job-of-savepoints-and-long-values-is-not-streamed.md)
+- Fixed: [A job that the slot had outrun, and that could not resume, cost a copy of all tables](job-that-cannot-resume-costs-a-copy-of-all.md)
 - Fixed: [A job that truncated a table often overran the primary's memory](job-that-truncates-often-overruns-the-primary.md)
 - Fixed: [A job that truncated a table often overran a replica's memory](job-that-truncates-often-overruns-the-replica.md)
 - Fixed: [A job, and every commit after it, waits behind the copy of another table](job-waits-behind-another-tables-copy.md)
@@ -913,6 +917,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Many open jobs with wide rows take the decoder beyond `--memory`](open-jobs-with-wide-rows-exceed-memory.md)
 - Fixed: [Each open snapshot kept its own decoded catalog](open-snapshots-each-keep-a-decoded-catalog.md)
 - Fixed: [The index of an open job's spool grew with the job, outside every budget](open-spools-index-grows-with-its-job.md)
+- Fixed: [Open transactions lost a capped slot, and then no commit showed](open-transactions-lose-a-capped-slot.md)
 - Fixed: [After many concurrent jobs, plain reports take a replica over its budget](overlapping-segments-exceed-replica-memory.md)
 - **Open:** [With `pgoutput`, endless migrations that write rows and are always overtaken hold replicas back](overtaken-migrations-hold-replicas-back.md)
 - Fixed: [A job's spilled row was read and written again for every few kilobytes of its next one](parked-row-is-spilled-again-and-again.md)
@@ -937,6 +942,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](replica-that-catches-up-with-wide-rows-exceeds-memory.md)
 - Fixed: [Reports after many jobs with random keys can take a replica over its least budget](reports-over-many-jobs-can-pass-the-least-budget.md)
 - Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](reports-that-lengthen-rows-exceed-memory.md)
+- Fixed: [A restart dropped the jobs whose bookmarks exceeded one share of the budget](restart-drops-bookmarks-beyond-one-share.md)
 - Fixed: [With text in a key, commits after a restart of the source wait until all its collations and time zones have been read](restart-waits-for-all-collations-and-zones.md)
 - Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](retained-spools-exceed-decoder-memory.md)
 - Fixed: [A row that grows a column at a time takes a replica far beyond its memory](row-grown-by-updates-overruns-replica.md)
@@ -945,6 +951,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](rows-computed-in-whole-batches-exceed-memory.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](set-tablespace-after-a-load-costs-a-copy.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
+- Fixed: [The slot moved to a bookmark that the standby decoder did not have yet](slot-passes-a-bookmark-that-the-standby-lacks.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](slow-standby-makes-commits-wait-for-an-open-job.md)
 - Fixed: [A job that writes many tables, or is slow, makes a replica grow with its small segments](small-segments-of-an-open-job.md)
 - Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](some-sorts-do-not-spill.md)
@@ -954,9 +961,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Loading a table with many optional columns takes a replica over its budget](sparse-columns-exceed-replica-memory.md)
 - Fixed: [After `pg_surgery`, each reconnect cost a copy until the next commit](surgery-costs-a-copy-at-every-reconnect.md)
 - Fixed: [Built-in primary: the definitions of thousands of tables exceeded `--memory`](table-definitions-overrun-the-primarys-memory.md)
+- Fixed: [A table that an open load had written was taken for empty](table-with-an-open-load-is-taken-for-empty.md)
 - Fixed: [Replicas showed nothing new while temporary tables were being made](temporary-tables-stop-replicas.md)
 - Fixed: [Many tenants' functions made every commit late, for good](tenants-functions-make-every-commit-late.md)
 - **Open:** [Two failovers within one file of archived WAL cost a copy of all tables](two-failovers-with-archiving-cost-a-copy.md)
+- Fixed: [Uneven delay shut the bulk lane](uneven-delay-shuts-the-bulk-lane.md)
 - Fixed: [Clients that had stopped reading kept two half-empty buffers each](unread-replies-keep-spare-buffers.md)
 - Fixed: [Unsent pages of the catalog took a small decoder over its budget](unsent-catalog-pages-overrun-a-small-decoder.md)
 - Fixed: [`ANALYZE` or `ALTER INDEX` before `REINDEX CONCURRENTLY` cost a copy while the catalog was polled](upkeep-before-reindex-concurrently-costs-a-copy.md)
