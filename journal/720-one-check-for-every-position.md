@@ -34,6 +34,8 @@ It could become a successor only by being made a standby and promoted, all unsee
 
 - Waits time out, and `max_staleness` refuses, while a standby's machine is dead, until it is back or out of the URL. So they do while the source has no connection to spare.
 - With several hosts a wait takes a login where it took a query, so a client that waits in a tight loop gets 50 answers a second, as it did with one host.
+- A wait for one's own commit, with two hosts on the same machine, took a median of 17.0, 14.8 and 29.4 ms, against 11.0, 7.9 and 7.4 ms at `d86555c7`. With one host both took 12 to 14 ms.
+  Those are three alternate runs of 200 waits, on a machine with three times more work than cores. The new build had little optimisation.
 - Each other host gets a login a second.
 - Commits do not pass through this check, so their lag is as it was.
 

@@ -22,6 +22,7 @@ Tools that archive the WAL have senders and slots too, and flush only whole file
 ## What it costs
 
 With no standby, one query a second. With one, each commit is later by that standby's lag in receiving, and a query. A standby that stops holds commits for 5 s, once.
+Beside a standby on the same busy machine, a commit showed after a median of 5.9, 6.2 and 5.8 ms, against 5.1, 4.2 and 4.3 ms at `d86555c7`, in the runs of [720](720-one-check-for-every-position.md).
 So a far or slow standby now sets the replicas' lag, up to those 5 s, even if nobody would promote it. `--standby-patience 0s` waits for none.
 
 ## What is left

@@ -30,6 +30,8 @@ A polled catalog names the rewriter only by the `xmin` of the table's row, which
 One connection scans one table at a time, and then rests four times as long. No table is counted twice in ten seconds, and none while any is being copied.
 Each count leaves a landmark, and has each replica count the table too. Readers of a small table wait for that, as after `REINDEX`.
 
+In one run, a row that `794afb5a` had kept after `pg_surgery` was gone 2 s after the upgrade, and the sound table beside it was not copied.
+
 ## What is left
 
 Wrong rows show until the count. It cannot see a table with no key, or a loss that another change makes up for. A table that is truncated more often than it can be counted stays due.
