@@ -43,4 +43,5 @@ Small commits' p99 on a real thin link was not measured again.
 
 ## Left
 
-A replica still leaves an upstream only for late commits, and not for a starved job.
+A replica now leaves a decoder whose open jobs are 5 s behind another upstream's. It still stays with a replica that relays them late:
+if that one's link is full, all of its followers would crowd the same link.

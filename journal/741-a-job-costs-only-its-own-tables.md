@@ -11,7 +11,8 @@ Ordinary open transactions [lost a capped slot](bugs/open-transactions-lose-a-ca
 
 ## When the slot moves
 
-From half of the cap it follows a job's latest bookmark that is synced everywhere. At three quarters it goes to one within half of the cap, or on without any.
+From half of the cap it follows a job's latest bookmark that is synced everywhere. At eleven sixteenths it goes to one within half of the cap, or on without any.
+That leaves room before three quarters, where `/health` fails.
 
 | Whose sync is awaited | Verdict |
 |---|---|

@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_net::status::Role;
 
-use crate::node::{Node, NodeArgs, at_least, peer_address, process};
+use crate::node::{Node, NodeArgs, at_least, code_pages, peer_address, process};
 use crate::postgres::{self, PostgresArgs};
 
 /// Behind PostgreSQL, less has no room for the 20 MB of freed blocks that the allocator may keep.
@@ -66,6 +66,10 @@ fn source_address(text: &str) -> Result<String, &'static str> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     process::free_huge_blocks_at_once();
+    if args.is_cramped() {
+        // Where this cannot be done, the node warns of it as it opens.
+        let _ = code_pages::keep_releasing();
+    }
     let mut source = postgres::is_url(&args.source).then(|| args.postgres.source(&args.source)).transpose()?;
     ensure!(source.is_some() || args.decoders.is_empty(), "--decoders is for a PostgreSQL source; leave it out");
     if source.is_none() {

@@ -1,17 +1,42 @@
-//! Gives back the pages of the program that only its start has used.
+//! Gives back the pages of the program that are not in use.
 //!
 //! `--memory` bounds resident memory, and that includes code. Linux maps a file's pages sixteen at
 //! a time, and the libraries' constructors and the parsing of flags run a little code from all over
 //! a large program. So a node that has done nothing yet has some 14 MB of it resident that it will
 //! never run again. What it does run comes back from the page cache, for a minor fault.
+//!
+//! Each rare path adds its pages in the same way, until a decoder has 33 MB of them. So one with little
+//! memory gives them back again and again, and keeps only what it has run of late.
 
 use std::ops::Range;
-use std::{fs, io};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+/// Between two releases. Each costs some hundreds of minor faults.
+const PERIOD: Duration = Duration::from_millis(250);
 
 /// Unmaps the resident pages of the program's code and constants.
 pub fn release() -> io::Result<()> {
-    let smaps = fs::read_to_string("/proc/self/smaps")?;
-    for range in unmodified_parts_of_program(&smaps, release as *const () as usize) {
+    unmap(&own_unmodified_parts()?)
+}
+
+/// Starts a thread that [releases](release) them for as long as the process lives.
+pub fn keep_releasing() -> io::Result<()> {
+    let ranges = own_unmodified_parts()?;
+    let releasing = move || {
+        while unmap(&ranges).is_ok() {
+            thread::sleep(PERIOD);
+        }
+    };
+    thread::Builder::new().name("code pages".into()).spawn(releasing).map(drop)
+}
+
+fn own_unmodified_parts() -> io::Result<Vec<Range<usize>>> {
+    Ok(unmodified_parts_of_program(&fs::read_to_string("/proc/self/smaps")?, release as *const () as usize))
+}
+
+fn unmap(ranges: &[Range<usize>]) -> io::Result<()> {
+    for range in ranges {
         // SAFETY: the range maps the program's own file, which stays mapped. It cannot be written,
         // and has no private page, so the kernel maps the very same bytes again at the next access.
         #[allow(unsafe_code, reason = "no safe interface drops pages")]

@@ -4,7 +4,7 @@
 //! up before recovery starts, so that a slow start can be watched.
 
 mod args;
-mod code_pages;
+pub mod code_pages;
 pub mod directory;
 mod fatal_signals;
 mod limits;

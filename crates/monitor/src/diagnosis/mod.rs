@@ -21,6 +21,8 @@ const REPORT_SECONDS_MAX: f64 = 3.0;
 
 /// Fills in `limit` and `advice`, and adds the evidence to `cause`. A silent upstream has no status report.
 pub fn explain(status: &mut NodeStatus, upstream: Option<&StatusReport>) {
+    // A decoder that reads PostgreSQL still hears from the one that it followed before it took over.
+    let upstream = upstream.filter(|_| status.disk.source_retained_bytes.is_none());
     if status.cause.is_none() {
         status.holdup = status.holdup.or_else(|| undelivered(status, upstream?));
         status.cause = status.holdup.map(|holdup| holdup.to_string());

@@ -118,3 +118,14 @@ fn a_base_backup_or_a_full_disk_speaks_for_itself() {
     status.disk.is_full = true;
     assert_blames(status, well(), Limit::FullDisk, &[]);
 }
+
+#[test]
+fn a_decoder_that_has_taken_over_does_not_blame_its_standby() {
+    let mut active = behind(Holdup::Arrival);
+    active.disk.source_retained_bytes = Some(0);
+    explain(
+        &mut active,
+        Some(&StatusReport { name: "d1".into(), status: behind(Holdup::Arrival), ..StatusReport::default() }),
+    );
+    assert_eq!((active.limit, active.advice), (None, None));
+}

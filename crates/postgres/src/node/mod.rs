@@ -273,6 +273,7 @@ impl FrontEnd for Node {
         let status = Some(&self.status).filter(|status| status.slot.is_held())?;
         (status.late_standby.cause())
             .or_else(|| status.promotions.cause())
+            .or_else(|| status.jobs.lost_in_words())
             .or_else(|| standby_receipts::risk_of_a_failover(&self.source))
     }
 

@@ -124,8 +124,12 @@ impl Choice {
         // Positions do not order two histories. Between those, the youngest vouch decides.
         let youngest = audible.clone().filter_map(|it| it.report.vouch.as_ref()).min_by_key(|vouch| vouch.age).cloned();
         let is_superseded = |upstream: &Upstream| youngest.as_ref().is_some_and(|it| upstream.is_superseded_by(it));
-        let newest = audible.filter(|it| !is_superseded(it)).map(|it| it.report.commits).fold(own.commits, Lsn::max);
-        self.upstreams.iter_mut().for_each(|upstream| upstream.measure(own, newest, is_superseded(upstream)));
+        let reports = audible.filter(|it| !is_superseded(it)).map(|it| &it.report);
+        let newest = reports.clone().map(|it| it.commits).fold(own.commits, Lsn::max);
+        let newest_spools = reports.map(|it| it.spools).fold(own.spools, Lsn::max);
+        self.upstreams
+            .iter_mut()
+            .for_each(|upstream| upstream.measure(own, newest, newest_spools, is_superseded(upstream)));
     }
 
     fn note_service(&mut self) {

@@ -156,6 +156,15 @@ fn there_is_no_return_to_an_upstream_that_has_the_commits_but_not_yet_the_spools
 }
 
 #[test]
+fn a_decoder_that_starves_its_jobs_is_left_but_not_a_relay_whose_link_we_would_share() {
+    for (upstream, turns) in [(decoder(), vec![1]), (replica(), vec![])] {
+        let mut story = Story::settled(&[upstream, decoder()]);
+        story.upstreams[0].lacks_spools = true;
+        assert_eq!((story.turns_in(4500), story.turns_in(60_000)), (vec![], turns));
+    }
+}
+
+#[test]
 fn an_upstream_that_fails_again_and_again_has_to_keep_up_for_longer() {
     let mut story = Story::settled(&[decoder(), decoder()]);
     for hold in [5000, 10_000, 20_000, 20_000] {

@@ -20,6 +20,8 @@ const DETOUR_MAX: Duration = Duration::from_millis(1500);
 const OUTAGE_CREDIT_MAX: Duration = Duration::from_secs(5);
 /// Spools are measured once a second.
 const SPOOLS_LATE_AFTER: Duration = Duration::from_secs(3);
+/// An upstream whose open jobs are so far behind another's would hold up their commits for as long.
+const SPOOLS_STARVED_AFTER: Duration = Duration::from_secs(5);
 /// Long enough for a relay that is well to get a new term's first frame, or to begin its base backup.
 const SUPERSEDED_AFTER: Duration = Duration::from_secs(5);
 /// An upstream with no vouch has just started, and gives way only to a vouch that is younger than this.
@@ -30,7 +32,7 @@ const FAILURES_FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Grade {
     Fit,
-    /// It gives us commits, but another has them much sooner.
+    /// It gives us commits, but another has those, or open jobs' rows, much sooner.
     Slow,
     /// It looks well, but its lanes broke when we last tried them.
     Failed,
@@ -77,6 +79,8 @@ pub(super) struct Upstream {
     /// To something that we lack.
     to_ours: Chase,
     to_our_spools: Chase,
+    /// To the furthest spools that anyone has, unless we have them too.
+    to_newest_spools: Chase,
     /// When it was last not superseded.
     in_history_at: Duration,
     /// When it last fell short of an upstream to return to.
@@ -98,6 +102,7 @@ impl Upstream {
             to_newest: Chase::default(),
             to_ours: Chase::default(),
             to_our_spools: Chase::default(),
+            to_newest_spools: Chase::default(),
             in_history_at: Duration::ZERO,
             faltered_at: Duration::ZERO,
             failures: 0,
@@ -128,7 +133,7 @@ impl Upstream {
         !is_named && !vouch.terms.is_empty() && vouch.age < own.map_or(UNVOUCHED_AGE, |own| own.age)
     }
 
-    pub fn measure(&mut self, own: &Own, newest: Lsn, is_superseded: bool) {
+    pub fn measure(&mut self, own: &Own, newest: Lsn, newest_spools: Lsn, is_superseded: bool) {
         if !is_superseded {
             self.in_history_at = own.now;
         }
@@ -136,6 +141,7 @@ impl Upstream {
         self.to_newest.advance(commits, newest, own.now);
         self.to_ours.advance(commits, newest.min(own.commits + 1), own.now);
         self.to_our_spools.advance(spools, own.spools, own.now);
+        self.to_newest_spools.advance(spools.max(own.spools), newest_spools, own.now);
         let is_late =
             own.now > self.to_ours.since + LATE_AFTER || own.now > self.to_our_spools.since + SPOOLS_LATE_AFTER;
         if is_late || is_superseded || self.grade(own) != Grade::Fit {
@@ -150,6 +156,7 @@ impl Upstream {
     pub fn grade(&self, own: &Own) -> Grade {
         let outage = self.to_ours.since.saturating_sub(own.fed_at).min(OUTAGE_CREDIT_MAX);
         let patience = outage + if self.report.is_relaying { DETOUR_MAX } else { LATE_AFTER };
+        let starves_jobs = own.now > self.to_newest_spools.since + SPOOLS_STARVED_AFTER;
         if !self.is_audible(own.now) {
             Grade::Silent
         } else if self.report.route.contains(&own.route_id) {
@@ -158,7 +165,7 @@ impl Upstream {
             Grade::Superseded
         } else if own.now > self.to_ours.since + patience {
             Grade::Stuck
-        } else if own.now > self.to_newest.since + patience && !self.report.is_relaying {
+        } else if (own.now > self.to_newest.since + patience || starves_jobs) && !self.report.is_relaying {
             Grade::Slow
         } else {
             Grade::Fit

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | a quarter of the cap | it gets [bookmarks](super::bookmark), however little it has written |
 //! | half of it | the slot moves to its latest bookmark that every node has synced |
-//! | three quarters | the slot moves to a bookmark that not all have, or on without any |
+//! | over two thirds | the slot moves to a bookmark that not all have, or on without any |
 //!
 //! A session that has no bookmark of such a transaction knows it only *in part*. At its commit, the
 //! tables that it has written are copied, and no others. Nothing is copied for one that aborts.
@@ -71,8 +71,9 @@ impl Cap {
         self.0 / 2
     }
 
+    /// The slot follows a moment later, and a decoder whose slot holds three quarters is not healthy.
     fn waiting_bytes_max(self) -> u64 {
-        self.0 / 4 * 3
+        self.0 / 16 * 11
     }
 }
 

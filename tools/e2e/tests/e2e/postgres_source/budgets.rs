@@ -299,6 +299,21 @@ async fn a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns()
     assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
 }
 
+/// Half of the least budget would be code that has run once, as for a copy.
+#[tokio::test]
+async fn the_least_decoder_gives_back_the_code_that_it_has_stopped_running() {
+    let trio = follow(source_with(ORDERS).await, &with_memory(WAL, "64MB")).await;
+    let mut most_kilobytes = 0;
+    wait_for("its code to shrink", async || {
+        trio.catch_up(&trio.replica).await;
+        let status = std::fs::read_to_string(format!("/proc/{}/status", trio.decoder.pid().as_raw_nonzero())).unwrap();
+        let kilobytes: u64 = status.split_once("RssFile:")?.1.split_whitespace().next()?.parse().unwrap();
+        most_kilobytes = most_kilobytes.max(kilobytes);
+        (kilobytes + 2000 < most_kilobytes).then_some(())
+    })
+    .await;
+}
+
 async fn with_columns_that_all_differ(front_end: [&'static str; 2]) -> Trio {
     let postgres = source_with("").await;
     let source = postgres.connect().await;

@@ -3,7 +3,7 @@
 use super::super::{ORDERS, Trio, many_orders};
 use crate::harness::link::{Link, State};
 use crate::harness::{Node, assert_mentions, sql, wait_for};
-use freshet_net::status::Role;
+use freshet_net::status::{NodeStatus, Role};
 
 const SLOT: &str = "FROM pg_replication_slots WHERE starts_with(slot_name, 'freshet')";
 /// Nobody writes it.
@@ -160,8 +160,12 @@ async fn the_slot_moves_on_without_a_job_that_can_have_no_bookmark() {
     trio.pass_the_cap().await;
     trio.restart_decoder().await;
     assert_mentions(&trio.decoder.log(), &["which has no bookmark", "could not be resumed"]);
+    let is_warned =
+        |it: &NodeStatus| it.ready && it.cause.as_ref().is_some_and(|it| it.contains("could not be resumed"));
+    trio.decoder.wait_until("warns of the copy", is_warned).await;
     sql(&job, &format!("{} COMMIT", many_orders(100_000))).await;
     trio.assert_only_orders_is_copied().await;
+    trio.decoder.wait_until("warns no more", |status| !is_warned(status)).await;
 }
 
 #[tokio::test]
