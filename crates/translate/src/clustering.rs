@@ -36,7 +36,7 @@ impl Sign {
     pub(crate) fn reason(self) -> &'static str {
         match self {
             Sign::LostIndex | Sign::Other => "CLUSTER may have rewritten it",
-            Sign::Identity => "it has been altered, and this minor release of PostgreSQL may then lose MERGE's deletes",
+            Sign::Identity => "rows may have been deleted while it had no replica identity",
         }
     }
 }

@@ -308,6 +308,17 @@ impl TableSchema {
         self.memberships.iter().any(|way| way.starts_with(LISTING))
     }
 
+    /// Whether it may have been given a parent, or have lost one, before a later schema. Either writes the rows of all its columns.
+    pub fn may_be_reattached_until(&self, later: &TableSchema) -> bool {
+        // Only the clones' columns are unpacked.
+        let is_kept = |(old, new): (TableSchema, TableSchema)| {
+            old.columns
+                .iter()
+                .any(|column| new.column(column.number).is_some_and(|it| it.altered_by == column.altered_by))
+        };
+        self.altered_by != later.altered_by && !is_kept((self.clone(), later.clone()))
+    }
+
     /// Whether a publication of all tables includes it.
     pub fn is_among_all_tables(&self) -> bool {
         self.memberships.iter().any(|way| way.starts_with(ALL_TABLES))

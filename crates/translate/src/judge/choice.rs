@@ -205,14 +205,24 @@ impl Judging<'_> {
         }
     }
 
+    /// Whether a publication names the table or a partitioned one above it. The sender heeds an excepted
+    /// parent until a concurrent detachment has ended.
+    fn is_named(&self, table: &PgClass, publication: Oid) -> bool {
+        let parent = |class: &PgClass| {
+            self.view.get(self.view.of::<PgInherits>(class.oid).first().filter(|_| class.relispartition)?.inhparent)
+        };
+        let is_listed =
+            |class: PgClass| self.view.of::<PgPublicationRel>(class.oid).iter().any(|it| it.prpubid == publication);
+        std::iter::successors(Some(table.clone()), parent).any(is_listed)
+    }
+
     /// A publication includes a table by way of itself, or of any partitioned table above it.
     fn membership(&self, table: &PgClass) -> Membership {
         let (view, mut membership) = (self.view, Membership::default());
         let Some(publication) = &self.publication else { return membership };
-        let (mut next, mut links, mut is_named) = (Some(table.clone()), String::new(), false);
+        let (mut next, mut links) = (Some(table.clone()), String::new());
         while let Some(class) = next {
             for listing in view.of::<PgPublicationRel>(class.oid).iter().filter(|it| it.prpubid == publication.oid) {
-                is_named = true;
                 if !listing.prexcept {
                     membership.ways.push(format!("{LISTING}{}{links}", listing.oid));
                     membership.is_listed |= links.is_empty();
@@ -229,7 +239,9 @@ impl Judging<'_> {
             links.extend(link.iter().map(|link| format!(" {}", link.xmin)));
             next = link.and_then(|link| view.get(link.inhparent));
         }
-        membership.ways.extend((publication.puballtables && !is_named).then(|| ALL_TABLES.into()));
+        membership
+            .ways
+            .extend((publication.puballtables && !self.is_named(table, publication.oid)).then(|| ALL_TABLES.into()));
         membership.ways.sort();
         membership.ways.iter_mut().for_each(|way| *way += &format!(" of {}", publication.xmin));
         membership

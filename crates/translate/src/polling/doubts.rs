@@ -9,11 +9,12 @@
 //! | 2 | Begins to read in the middle of a migration, and so has none of its invalidations for a transaction that was open across it (`SnapBuildDistributeSnapshotAndInval`) | The table awaits a new sender, and then a copy |
 //! | 3 | Is not told that a partition has become published by way of an ancestor (`rel_sync_cache_relation_cb`) | The same |
 //! | 4 | Prints a value of a table's row type between two blocks of a job that has altered that table, and keeps its old columns (`ReorderBufferProcessTXN`) | The table is copied at the job's commit |
-//! | 5 | Obeys a listing that came and went, which may have excepted the table, filtered it, or let it be unlogged | It is copied, unless one listing of its own has lasted |
-//! | 6 | Drops a delete that `MERGE` made with no replica identity, before 15.15, 16.11 and 17.7 | The table is counted after any sign that its identity changed |
+//! | 5 | Obeys a listing that came and went, which may have excepted the table, filtered it, or let it be unlogged; or that of an excepted parent which it had for a while | It is copied, unless one listing of its own has lasted |
+//! | 6 | Drops a delete that has no key. A statement makes those if the identity's index is dropped concurrently, and before 15.15, 16.11 and 17.7 `MERGE` does whenever there is no identity | The table is counted if that index has gone, and on those releases after any sign that its identity changed |
+//! | 7 | Streams a savepoint [as a transaction](super::orphans), and never commits it | Its tables are copied, and the decoder asks for whole transactions for a while |
 //!
 //! Invariant: a table has given up its rows before the first commit that may be wrong is appended. None of this costs
-//! anything without a migration.
+//! a copy without a migration or such a savepoint.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -117,11 +118,19 @@ pub(super) fn compare(
             columns_altered_by: columns_altered_by.chain(has_other_identity.then_some(after.altered_by)).collect(),
             altered_types: altered_types(before, &after),
             is_row_type_held: held.contains(&after.oid) || beside.held_row_types.contains(&after.oid),
-            may_have_lacked_identity: identity(before) != identity(&after)
-                && MERGE_NEEDS_NO_IDENTITY.iter().any(|versions| versions.contains(&sender.version)),
+            may_have_lacked_identity: has_lost_droppable_identity(before, &after)
+                || identity(before) != identity(&after)
+                    && MERGE_NEEDS_NO_IDENTITY.iter().any(|versions| versions.contains(&sender.version)),
         }
     };
     schemas.values().flatten().filter(|it| it.file.is_some() && !it.is_materialized_view).map(migration).collect()
+}
+
+/// Whether an index has gone that was the table's replica identity, and that no constraint kept from being dropped concurrently.
+fn has_lost_droppable_identity(before: &TableSchema, after: &TableSchema) -> bool {
+    let droppable = before.key_history.index.filter(|index| index.oid == before.key_oid && !before.logs_whole_rows);
+    let mut remaining = after.key_history.index.iter().chain(&after.key_history.other_indexes);
+    droppable.is_some_and(|former| remaining.all(|index| index.oid != former.oid))
 }
 
 /// The tables among these whose parents, or higher ancestors, have been published all the while.

@@ -5,6 +5,7 @@
 //! have survived it ([`proof`]), whether the sender has kept up with it ([`doubts`]), and at which commits the catalog is not known at all ([`stretches`]).
 
 pub mod doubts;
+pub mod orphans;
 pub mod proof;
 pub mod readings;
 pub mod stretches;

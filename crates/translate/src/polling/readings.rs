@@ -12,6 +12,7 @@ use freshet_types::Lsn;
 use freshet_types::overrides::Overrides;
 use freshet_types::rights::RightsChange;
 
+use super::orphans::Sightings;
 use crate::access_paths::AccessPaths;
 use crate::catalog::Replicated;
 use crate::catalog_change::OverridesChange;
@@ -131,6 +132,8 @@ pub struct Readings {
     pub latest_whole: Moment,
     /// For a change of which only the physical WAL tells.
     pub up_to_latest_whole: Option<Stretch>,
+    /// Only with `pgoutput`.
+    pub sightings: Sightings,
     /// Its history has all the WAL that the readings have come to.
     pub timeline: Option<u32>,
     /// Whether any of the source's row types may hold what is kept off the replicas.
@@ -192,6 +195,7 @@ impl Readings {
         newer.changes.drain(..).for_each(|change| self.push(change));
         self.latest.clone_from(&newer.latest);
         self.latest_whole.clone_from(&newer.latest_whole);
+        self.sightings.take_from(&mut newer.sightings);
         self.timeline = newer.timeline;
         self.may_have_private_rows = newer.may_have_private_rows;
         newer.are_replicas_stuck = self.are_replicas_stuck;

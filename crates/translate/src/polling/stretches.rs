@@ -21,7 +21,7 @@
 use freshet_types::showing::Showing;
 use freshet_types::{CommitRecord, Lsn};
 
-use super::readings::{Moment, Readings, Sign, Stretch};
+use super::readings::{Moment, Readings, Seen, Sign, Stretch};
 use crate::pgoutput::SourceXid;
 use crate::sequencer::Sequencer;
 
@@ -89,6 +89,16 @@ impl Stretches {
             log.mark_showing(Showing::Hold);
         }
         self.begun.push(Begun { stretch, cut: Cut::Ahead, has_missed_change: false });
+    }
+
+    /// Has replicas show no commit from here on, until the stream has come to `until`.
+    pub fn hold_until(&mut self, log: &mut Sequencer, since: &Moment, until: Lsn) {
+        self.begin(
+            log,
+            Stretch { since: since.clone(), until, seen: Seen::OnPrimary(since.snapshot.clone()), sign: Sign::Clear },
+        );
+        // No reading stands behind it, so it proves no place.
+        self.begun.last_mut().into_iter().for_each(|it| (it.cut, it.has_missed_change) = (Cut::Ragged, true));
     }
 
     /// The tables stand at `lsn`, and every commit before that has been appended.

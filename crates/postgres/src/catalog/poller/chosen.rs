@@ -28,6 +28,8 @@ pub(super) struct ChosenTables {
     /// The changes that the mailbox has yet to get. They outlast a reading that is cut short.
     pub undelivered: BTreeMap<Oid, Option<TableSchema>>,
     pub undelivered_paths: BTreeMap<Oid, Arc<AccessPaths>>,
+    /// Those of a publication of all tables that may have had another parent since the last change was delivered.
+    pub reattached: BTreeSet<Oid>,
     /// As `--set-replica-identity` says.
     gives_identities: bool,
 }
@@ -43,6 +45,7 @@ impl ChosenTables {
             parents: BTreeSet::new(),
             undelivered: BTreeMap::new(),
             undelivered_paths: BTreeMap::new(),
+            reattached: BTreeSet::new(),
             gives_identities,
         }
     }
@@ -77,6 +80,10 @@ impl ChosenTables {
             let mut bears_on_publication = has_new_listings;
             for oid in changed {
                 let (old, new) = (schemas.remove(&oid), &self.undelivered[&oid]);
+                let both = old.as_ref().zip(new.as_ref());
+                if both.is_some_and(|(old, new)| new.is_among_all_tables() && old.may_be_reattached_until(new)) {
+                    self.reattached.insert(oid);
+                }
                 bears_on_publication |= old.zip(new.as_ref()).is_none_or(|(old, new)| !is_published_alike(&old, new));
                 schemas.extend(new.clone().map(|new| (oid, new)));
             }

@@ -34,7 +34,8 @@ use freshet_translate::protections::{KeptOff, kept_off_among};
 use freshet_translate::system_catalog::SystemTable;
 use freshet_translate::system_catalog::rows::PgClass;
 use freshet_translate::{
-    Catalog, Circumstances, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
+    Catalog, Circumstances, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sighting, Sign,
+    SourceSnapshot, Stretch,
 };
 use freshet_types::Lsn;
 use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
@@ -452,8 +453,10 @@ impl<'a> CatalogPoller<'a> {
         probed: ParsedAt,
     ) -> Result<()> {
         let known = (self.rows.view(), self.tables.schemas.subscribe());
-        let may_be_overridden =
-            self.past_listings.in_doubt(&mut self.sql, self.publication, known, sign.is_some()).await?;
+        let may_be_overridden = self
+            .past_listings
+            .in_doubt(&mut self.sql, self.publication, known, &self.tables.reattached, sign.is_some())
+            .await?;
         self.tables.deliver_again(&may_be_overridden);
         let is_new = |read: &Overrides| *read != Overrides { may_lack_tables: false, ..self.overrides.clone() };
         let landmark = match !self.tables.undelivered.is_empty() || overrides.as_ref().is_some_and(is_new) {
@@ -487,6 +490,7 @@ impl<'a> CatalogPoller<'a> {
             let (since, access_paths) = (self.moment.clone(), std::mem::take(&mut self.tables.undelivered_paths));
             let rights = std::mem::take(&mut self.undelivered_rights);
             self.has_loosened = false;
+            self.tables.reattached.clear();
             let circumstances = Circumstances {
                 began_after: self.births.before_all_ended(&since.snapshot, &xids, is_standby),
                 held_row_types: schemas.keys().copied().filter(|&oid| self.rows.view().is_row_type_held(oid)).collect(),
@@ -520,6 +524,17 @@ impl<'a> CatalogPoller<'a> {
         };
         let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
         let mut readings = self.mailbox.readings.lock();
+        if !self.source.reads_wal() {
+            readings.sightings.push(match is_standby {
+                // A commit shows there before replay has moved past it.
+                true => Sighting {
+                    snapshot: SourceSnapshot { next: xids.oldest, running: Vec::new() },
+                    until: wal::latest_start_after(after) + 1,
+                    is_of_standby: true,
+                },
+                false => Sighting { snapshot: moment.snapshot.clone(), until: after, is_of_standby: false },
+            });
+        }
         readings.timeline = timeline;
         if sign.is_some() {
             readings.push_stretch(stretch.clone());

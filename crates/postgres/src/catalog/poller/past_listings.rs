@@ -5,6 +5,9 @@
 //! `pg_publication_rel`, which the slot keeps there until the stream has passed its end, however long we are away.
 //! The entry outlasts that, so it counts only when its table has been [touched](super::parents).
 //!
+//! The exception of a partitioned table also covers any table that is attached to it for a while. That leaves no entry, but
+//! writes the rows of that table's columns.
+//!
 //! While there is no such entry, this costs one query at each reading that has had word of a change.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::TableSchema;
 use freshet_translate::system_catalog::View;
-use freshet_translate::system_catalog::rows::PgInherits;
+use freshet_translate::system_catalog::rows::{PgClass, PgInherits, PgPublicationRel};
 use tokio::sync::watch;
 
 use super::parents::ParentWatch;
@@ -48,12 +51,16 @@ impl PastListings {
         sql: &mut Connection,
         publication: Oid,
         (view, tables): (View<'_>, watch::Receiver<BTreeMap<Oid, TableSchema>>),
+        reattached: &BTreeSet<Oid>,
         has_word: bool,
     ) -> Result<BTreeSet<Oid>> {
+        let mut has_dead_entries = false;
         if has_word && self.version >= FILTERS {
             let (mut suspects, mut listable) = (BTreeSet::new(), Vec::new());
             // No other index can serve a comparison of these rows.
-            if ask(sql, &format!("SELECT to_json({})", lacks_rows("(prrelid, prpubid) >= (0, 0)"))).await? {
+            has_dead_entries =
+                ask(sql, &format!("SELECT to_json({})", lacks_rows("(prrelid, prpubid) >= (0, 0)"))).await?;
+            if has_dead_entries {
                 listable.extend(tables.borrow().values().flat_map(|table| self.listable(view, table)));
                 let of_one = format!(
                     "(prrelid, prpubid) >= (listed, {publication}) AND (prrelid, prpubid) <= (listed, {publication})"
@@ -68,7 +75,18 @@ impl PastListings {
             }
             self.watch.choose(sql, &suspects).await?;
         }
-        self.watch.probe_if_any(sql).await
+        let mut in_doubt = self.watch.probe_if_any(sql).await?;
+        if self.version >= EXCEPTIONS
+            && !reattached.is_empty()
+            && (has_dead_entries || excepts_a_parent(view, publication))
+        {
+            let mut pending = Vec::from_iter(reattached.iter().copied());
+            while let Some(oid) = pending.pop() {
+                in_doubt.insert(oid);
+                pending.extend(view.children(oid).iter().map(|link| link.inhrelid));
+            }
+        }
+        Ok(in_doubt)
     }
 
     /// Each relation whose listing would override the table's membership, paired with that table.
@@ -82,6 +100,16 @@ impl PastListings {
         }
         listable.into_iter().map(|listed| (listed, table.oid)).collect()
     }
+}
+
+fn excepts_a_parent(view: View, publication: Oid) -> bool {
+    let mut is_found = false;
+    view.for_each(|it: PgPublicationRel| {
+        is_found |= it.prpubid == publication
+            && it.prexcept
+            && view.get::<PgClass>(it.prrelid).is_some_and(|class| class.relkind == b'p');
+    });
+    is_found
 }
 
 /// SQL for whether a scan meets other entries than those of its rows. The elements of an array are computed in order.

@@ -280,6 +280,94 @@ async fn on_17_6_rows_are_gone_that_merge_deletes_while_their_table_has_no_ident
     }
 }
 
+#[tokio::test]
+async fn rows_are_gone_that_a_purge_deletes_while_the_index_of_their_identity_is_dropped() {
+    let schema = "CREATE TABLE notes (id int NOT NULL, body text); CREATE UNIQUE INDEX former ON notes (id);
+        CREATE UNIQUE INDEX later ON notes (id); ALTER TABLE notes REPLICA IDENTITY USING INDEX former;
+        ALTER TABLE notes ALTER body SET STORAGE EXTERNAL;
+        INSERT INTO notes SELECT g, repeat('x', 3000) FROM generate_series(1, 20) g";
+    let mut trio = start(schema, &PGOUTPUT).await;
+    stop_decoder(&mut trio).await;
+    let gate = trio.begin("SELECT pg_advisory_xact_lock(1)").await;
+    // Reading a long value takes a lock anew, and so the purge hears of the index.
+    let purge = "DELETE FROM notes WHERE CASE WHEN id <> 5 OR pg_advisory_xact_lock(1) IS NOT NULL THEN id < 15 AND body LIKE '%x' END";
+    let drop_index = async {
+        trio.wait_on_source("count(*) > 0 FROM pg_locks WHERE NOT granted").await;
+        trio.run("DROP INDEX CONCURRENTLY former").await;
+    };
+    let open_gate = async {
+        trio.wait_on_source("NOT indisvalid FROM pg_index WHERE indexrelid = 'former'::regclass").await;
+        trio.wait_on_source("count(*) > 1 FROM pg_locks WHERE NOT granted").await;
+        sql(&gate, "COMMIT").await;
+    };
+    tokio::join!(trio.run(purge), drop_index, open_gate);
+    trio.run("ALTER TABLE notes REPLICA IDENTITY USING INDEX later").await;
+    trio.decoder.restart().await;
+    trio.assert_returns("notes").await;
+}
+
+const EXCEPTED: &str = "CREATE TABLE intake (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+    CREATE PUBLICATION given FOR ALL TABLES EXCEPT (TABLE intake)";
+
+#[tokio::test]
+async fn on_19_a_table_that_is_attached_to_an_excepted_one_for_a_load_is_copied() {
+    let trio = start_release(19, &format!("{EVENTS} {METERS} {EXCEPTED}"), &GIVEN).await;
+    let load = format!(
+        "ALTER TABLE intake ATTACH PARTITION events DEFAULT; {LOAD_EVENTS} ALTER TABLE intake DETACH PARTITION events"
+    );
+    assert_overridden_load_arrives(trio, &load).await;
+}
+
+#[tokio::test]
+async fn on_19_a_partition_that_leaves_an_excepted_table_concurrently_loses_no_row() {
+    let leaving = "CREATE TABLE leaving PARTITION OF intake FOR VALUES FROM (0) TO (1000)";
+    let trio = start_release(19, &format!("{METERS} {EXCEPTED}; {leaving}"), &GIVEN).await;
+    trio.run("INSERT INTO intake VALUES (1)").await;
+    let report = trio.begin("SELECT FROM intake").await;
+    let write_meanwhile = async {
+        trio.wait_on_source("inhdetachpending FROM pg_inherits WHERE inhrelid = 'leaving'::regclass").await;
+        // This gives a copy that would begin too early the time to end.
+        rows_or_refusal(&trio.catch_up(&trio.replica).await, "SELECT count(*) FROM leaving").await.ok();
+        trio.run("INSERT INTO leaving VALUES (2)").await;
+        sql(&report, "COMMIT").await;
+    };
+    tokio::join!(trio.run("ALTER TABLE intake DETACH PARTITION leaving CONCURRENTLY"), write_meanwhile);
+    assert_right(&trio, "leaving", "INSERT INTO leaving VALUES (3)").await;
+}
+
+/// The second switch has nothing to do, and yet counts as the record that names the savepoint's parent.
+#[tokio::test]
+async fn a_savepoint_that_is_streamed_as_a_transaction_shows_with_its_commit() {
+    let mut trio = start(&format!("{ORDERS} {METERS}"), &PGOUTPUT).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    for (round, is_stopped) in [(1, false), (2, true)] {
+        if is_stopped {
+            stop_decoder(&mut trio).await;
+        }
+        let job = trio
+            .begin(&format!("SAVEPOINT load; SAVEPOINT step; INSERT INTO meters VALUES (-{round}); RELEASE step"))
+            .await;
+        let other = trio.postgres.connect().await;
+        // Nothing may be logged between the two switches.
+        (!is_stopped).then(|| trio.decoder.pause());
+        sql(&other, "SELECT pg_switch_wal()").await;
+        sql(&job, "SELECT pg_switch_wal()").await;
+        (!is_stopped).then(|| trio.decoder.resume());
+        sql(&job, &format!("{} COMMIT", many_orders(round * 20_000))).await;
+        if is_stopped {
+            trio.decoder.restart().await;
+        }
+        let both = "SELECT (SELECT count(*) FROM meters WHERE id < 0) * 20000, (SELECT count(*) FROM orders)";
+        wait_for("the job to show", async || {
+            let row = rows_or_refusal(&reader, both).await.ok()?.pop()?;
+            let (wanted, held) = row.split_once('|').unwrap();
+            assert_eq!(held, wanted, "a part of the job shows");
+            (held == (round * 20_000).to_string()).then_some(())
+        })
+        .await;
+    }
+}
+
 /// Some job is always open, each rolls back a savepoint, and tables and columns come and go throughout.
 #[tokio::test]
 async fn endless_migrations_beside_overlapping_jobs_starve_no_table_and_replace_few_senders() {

@@ -9,12 +9,12 @@ use freshet_translate::pgoutput::{Message, Parser};
 use freshet_translate::{Question, Translator};
 
 use super::{Feed, Opening, Started};
-use crate::Result;
 use crate::session::Session;
 use crate::session::new_sender::{self, NewSender};
 use crate::session::sender_crashes::ServerRun;
 use crate::session::translation::Translation;
 use crate::walsender::xact_status;
+use crate::{Interruption, Result};
 
 struct PgoutputFeed {
     parser: Parser,
@@ -47,7 +47,15 @@ impl Feed for PgoutputFeed {
             match to.translator.take(message) {
                 Ok(None) => messages = rest,
                 Ok(Some(question)) => answer(question, rest, to).await?,
-                Err(interruption) => return to.outlet.send(&mut to.translator.log).await.and(Err(interruption)),
+                Err(interruption) => {
+                    to.outlet.send(&mut to.translator.log).await?;
+                    let is_senders = matches!(interruption, Interruption::ServerBug(_));
+                    return Err(if is_senders {
+                        to.session.status.sender_failures.note(interruption)
+                    } else {
+                        interruption
+                    });
+                }
             }
             to.send_if_full().await?;
         }
