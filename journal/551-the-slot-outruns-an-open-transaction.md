@@ -1,6 +1,7 @@
 # The slot outruns an open transaction
 
 - **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [741](741-a-job-costs-only-its-own-tables.md), which waits for syncs, and copies only a job's own tables.
 
 This changes "the slot still holds each job's WAL from its start" in [330](330-jobs-that-resume.md).
 
