@@ -48,8 +48,15 @@ Its dead entry in the index of `(prrelid, prpubid)` names both the table and the
 Raising the least minor release would stop decoders that work today. `REPLICA IDENTITY NOTHING` and back looks like any other write of `pg_class`, so a copy at each sign would be a copy after most DDL.
 An update with no key is sent, and spoils its table. So only deletes are lost, and a count is proof enough.
 
+## A savepoint that is streamed as a transaction
+
+No query gives a subtransaction's parent once it has ended, and a lagging stream has many jobs that have ended on the source. So neither the latest snapshot nor a question at each commit can tell an orphan from those.
+The poller does not lag, so [its snapshots are kept](../crates/translate/src/polling/orphans.rs) until the stream has passed them. One that lists a job vouches for it, and only a job shorter than a reading stays in doubt.
+
 ## What is not covered
 
+- An orphaned savepoint, if the session ends between its parent's commit and the next reading. Behind a standby, that commit can also show until the oldest open transaction has ended.
+- A primary key that gives way to a bare index as the identity, which is dropped concurrently beside a purge, and then becomes the identity again, all between two readings.
 - A migration that commits between the making of a slot and the first reading of the catalog, beside a job that begins in those same milliseconds and later rolls back a savepoint.
 - A column with a table's row type that comes and goes while the decoder is down.
 - A migration all of whose catalog rows the job itself writes again before the next reading.
