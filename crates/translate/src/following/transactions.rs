@@ -98,7 +98,8 @@ pub(super) struct Writes {
     /// The long values that it has logged since its last row.
     #[serde(skip)]
     pub chunks: Chunks,
-    drops_domains_check: bool,
+    #[serde(rename = "drops_domains_check")]
+    changes_domains_check: bool,
     switches: Switches,
     pub may_change_overrides: bool,
     pub makes_large_object: bool,
@@ -306,8 +307,8 @@ impl Transactions {
         if self.meanings.note(old, new) {
             self.writes(top).may_change_overrides = true;
         }
-        if matches!((old, new), (Some(Row::PgConstraint(it)), None) if it.conrelid == 0) {
-            self.writes(top).drops_domains_check = true;
+        if matches!(old.or(new), Some(Row::PgConstraint(it)) if it.conrelid == 0) {
+            self.writes(top).changes_domains_check = true;
         }
         let view = self.view_of(top);
         let mut old = old.filter(|row| row.is_kept());
@@ -368,7 +369,7 @@ impl Transactions {
     /// `None` if the transaction has left the catalogs alone.
     #[inline]
     pub fn commit(&mut self, xid: SourceXid) -> Option<Committed> {
-        let Writes { overlay, drops_domains_check, switches, may_change_overrides, makes_large_object, .. } =
+        let Writes { overlay, changes_domains_check, switches, may_change_overrides, makes_large_object, .. } =
             self.open.remove(&xid)?;
         self.tops.retain(|_, top| *top != xid);
         if let Stage::Unread { committed, .. } = &mut self.stage {
@@ -377,7 +378,7 @@ impl Transactions {
         }
         let mut touched = self.catalog.commit(&overlay);
         touched.has_changed_routine = may_change_overrides;
-        touched.has_loosened_type |= drops_domains_check;
+        touched.has_loosened_type |= changes_domains_check;
         if !touched.is_empty() {
             // The others see this commit from now on.
             self.version += 1;

@@ -34,7 +34,7 @@ pub struct Touched {
     pub published: BTreeSet<Oid>,
     /// The relations that have lost a constraint, and so may get rows which an earlier mirror forbids.
     pub loosened: BTreeSet<Oid>,
-    /// A domain or an enum may allow values that an earlier mirror forbids. The rows of domains' checks are not kept,
+    /// A domain or an enum may allow other values than an earlier mirror does. The rows of domains' checks are not kept,
     /// so a feeder sets this for those.
     pub has_loosened_type: bool,
     pub has_renamed_schema: bool,
@@ -100,10 +100,8 @@ impl Touched {
             }
             _ => None,
         });
-        self.has_loosened_type |= match new {
-            Some(Row::PgType(it)) => is_update && it.typtype == b'd',
-            new => matches!(new, Some(Row::PgEnum(_))),
-        };
+        self.has_loosened_type |=
+            matches!(old.or(new), Some(Row::PgType(it)) if it.typtype == b'd') || matches!(new, Some(Row::PgEnum(_)));
         for row in old.into_iter().chain(new) {
             let (table, owner) = (row.key().table, row.key().parts[0]);
             self.catalogs.insert(table);
