@@ -16,6 +16,8 @@ The decoder already compared a digest of all catalog rows about once in a second
 and commits that place once the mirror is known to be whole. A report notes which relations of the mirror it reads, its functions too. Before any row or error leaves,
 it waits until that place has passed its snapshot. If those relations' rows are others by then, it starts again.
 
+After `WAIT FOR LSN`, any report that reads the mirror waits in the same way, for that position. A kept copy's operator never waits.
+
 The wait is in the report's stream, and holds no thread. A call can be folded while its query is bound, where blocking would hold other sessions up.
 
 A `REVOKE` that has returned is visible to any digest that begins after a later commit's record. So the order of two commits is kept whenever one was made after the other had returned.

@@ -77,6 +77,10 @@ pub async fn run(wait: Wait, context: &Context) -> SqlResult<Value> {
         Ok(Ok(())) if database.is_replica() => {
             // A source that was restored meanwhile may have given out the same position again.
             database.check_silence(context.session.max_source_silence)?;
+            context.session.awaited_position.note_wait(match wait.target {
+                Target::Bare(lsn) => database.record_end_before(lsn),
+                Target::InHistory { .. } => database.position()?,
+            });
             (SUCCESS, None)
         }
         Ok(Ok(())) => ("not in recovery", Some(not_in_recovery())),

@@ -95,8 +95,12 @@ impl MirrorReads {
         let all = self.relations.lock().clone();
         for (at, read) in all.into_iter().enumerate() {
             let guards_rows = !read.is_marked && self.has_read_rows.load(Relaxed);
-            let rows = if guards_rows { SourcePosition::passed_in(snapshot)? } else { None };
-            let due = rows.unwrap_or_default().max(waited_for);
+            if !guards_rows && waited_for <= read.confirmed {
+                continue;
+            }
+            // After a restore the source is short of a position that was waited for.
+            let passed = SourcePosition::passed_in(snapshot)?.unwrap_or_default();
+            let due = if guards_rows { passed } else { passed.min(waited_for) };
             if read.confirmed >= due {
                 continue;
             }

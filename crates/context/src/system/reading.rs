@@ -41,7 +41,9 @@ pub(crate) fn current_mirror(view: &dyn View, context: &Context) -> SqlResult<Mi
 impl Context {
     /// Returns once a report may show all that it has [read of the mirror](super::confirming) so far.
     pub async fn confirm_mirror(&self) -> SqlResult<()> {
-        let Some(calls) = self.frame.calls.as_ref().filter(|_| self.has_source()) else { return Ok(()) };
+        // A kept copy has no decoder, and its operator sees every row anyway.
+        let is_followed = self.has_source() && !self.session.user.bypasses_row_security;
+        let Some(calls) = self.frame.calls.as_ref().filter(|_| is_followed) else { return Ok(()) };
         let (waited_for, latest) = (self.session.awaited_position.last_wait(), || latest_view(&*self.runtime.database));
         calls.mirror_reads.confirm(&*calls.view, waited_for, latest).await
     }

@@ -105,9 +105,28 @@ fn definition(a: Arguments<'_>, defaults: &str) -> SqlResult<Value> {
         Some(Some(sql)) if a.context.has_source() || a.name != "pg_get_viewdef" => {
             text(without_needless_schemas(&sql, keeps_target, a.context)?)
         }
+        None if a.name == "pg_get_indexdef"
+            && let Some(sql) = of_toast_index(a)? =>
+        {
+            text(sql)
+        }
         None if has_gaps(a) => Err(unasked(a)),
         other => Ok(other.flatten().value()),
     }
+}
+
+/// The source is not asked about the index of a TOAST table, since `create_toast_table` makes all alike.
+fn of_toast_index(a: Arguments<'_>) -> SqlResult<Option<String>> {
+    let index = RELATIONS.name(&a.integer(0)?.to_string(), a.context)?.filter(|it| it.schema == "pg_toast");
+    let Some(table) = index.as_ref().and_then(|it| it.table.strip_suffix("_index")) else { return Ok(None) };
+    Ok(Some(match a.values.get(1) {
+        None | Some(Value::Int(0)) => {
+            format!("CREATE UNIQUE INDEX {table}_index ON pg_toast.{table} USING btree (chunk_id, chunk_seq)")
+        }
+        Some(Value::Int(1)) => "chunk_id".into(),
+        Some(Value::Int(2)) => "chunk_seq".into(),
+        _ => String::new(),
+    }))
 }
 
 /// The source is not asked where it would run a user's function to answer.

@@ -115,6 +115,20 @@ async fn a_comment_and_an_index_are_in_the_catalog_with_their_commit() {
 }
 
 #[tokio::test]
+async fn after_a_wait_the_catalog_has_every_comment_and_index() {
+    let trio = Trio::start(ORDERS).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    let query = "SELECT obj_description('orders'::regclass, 'pg_class'), pg_get_indexdef(indexrelid) FROM pg_index
+        WHERE indrelid IN (SELECT unnest(ARRAY[oid, reltoastrelid]) FROM pg_class WHERE relname = 'orders') ORDER BY indexrelid";
+    for change in ["COMMENT ON TABLE orders IS 'a'", "CREATE INDEX ON orders (note)", "COMMENT ON TABLE orders IS 'b'"]
+    {
+        trio.run(change).await;
+        sql(&replica, &format!("WAIT FOR LSN '{}'", trio.run("SELECT pg_current_wal_lsn()").await[0])).await;
+        assert_eq!(sql(&replica, query).await, trio.run(query).await, "{change}");
+    }
+}
+
+#[tokio::test]
 async fn a_column_that_is_dropped_after_a_rewrite_has_toasted_its_default_leaves_its_table_whole() {
     let add = "DO $$ BEGIN
         EXECUTE format('ALTER TABLE orders ADD terms text DEFAULT %L', string_agg(md5(g::text), '')) FROM generate_series(1, 120) g;
