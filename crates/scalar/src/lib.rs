@@ -19,9 +19,9 @@ mod stored_literals;
 pub mod walk;
 
 pub use bind::{
-    Binder, Denial, LIMITED_DOMAINS, Purpose, Relation, SetSource, Subquery, SubqueryUse, TableFunction, Typed,
-    check_literal_of, check_overloads, comparison_type, elements_of, refuse_nondeterministic, row_fields, system_type,
-    text_of_key,
+    Asked, Binder, Denial, LIMITED_DOMAINS, Purpose, Relation, RowShape, SetSource, Subquery, SubqueryUse,
+    TableFunction, Typed, check_literal_of, check_overloads, comparison_type, elements_of, refuse_nondeterministic,
+    row_fields, system_type, text_of_key,
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};

@@ -97,6 +97,10 @@ impl SettingValues for Watched {
         self.session.is_withheld(name)
     }
 
+    fn note_set(&self, name: &str) -> SqlResult<()> {
+        self.session.note_set(name)
+    }
+
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
         let (shown, read) = (self.session.checked(name, value)?, self.read.lock());
         if (read.contains(name) || read.len() == NAMES_MAX) && self.value(name) != Some(&shown) {

@@ -109,7 +109,9 @@ fn same_as_expr(expr: &Expr) -> Option<Expr> {
         ("_pg_truetypmod", [column, ty]) => {
             format!("CASE {ty}.typtype WHEN 'd' THEN {ty}.typtypmod ELSE {column}.atttypmod END")
         }
-        ("pg_partition_ancestors", [table]) => format!(r#"pg_catalog.unnest("partition ancestors"({table}))"#),
+        ("pg_partition_ancestors", [table]) => {
+            format!(r#"pg_catalog.unnest(pg_catalog."partition ancestors"({table}))"#)
+        }
         _ => return None,
     };
     parse(&sql, Parser::parse_expr)
@@ -153,7 +155,10 @@ fn same_as_factor(factor: &TableFactor) -> Option<TableFactor> {
         }
         ("pg_partition_ancestors", [of], _) => {
             let ordinality = if *with_ordinality { "WITH ORDINALITY" } else { "" };
-            format!(r#"pg_catalog.unnest("partition ancestors"({of})) {ordinality} AS {table} {}"#, listed("relid"))
+            format!(
+                r#"pg_catalog.unnest(pg_catalog."partition ancestors"({of})) {ordinality} AS {table} {}"#,
+                listed("relid")
+            )
         }
         ("pg_options_to_table", [options], false) => format!(
             r#"LATERAL (SELECT split_part("an option", '=', 1) AS option_name,
@@ -164,7 +169,7 @@ fn same_as_factor(factor: &TableFactor) -> Option<TableFactor> {
         ("ts_token_type", [parser], false) if !is_string(parser) => format!(
             r#"LATERAL (SELECT ("a token" ->> 'tokid')::int AS tokid, "a token" ->> 'alias' AS alias,
                    "a token" ->> 'description' AS description
-               FROM pg_catalog.jsonb_array_elements("token types"({parser})::jsonb) AS "the tokens" ("a token")) AS {table} {}"#,
+               FROM pg_catalog.jsonb_array_elements(pg_catalog."token types"({parser})::jsonb) AS "the tokens" ("a token")) AS {table} {}"#,
             listed("")
         ),
         (EXPAND_ARRAY, [array], false) => format!(

@@ -25,10 +25,24 @@ const LATER_KEYWORDS: [(u32, &str); 2] = [
     (17, "json json_exists json_query json_scalar json_serialize json_table json_value merge_action"),
 ];
 
+/// The keywords that PostgreSQL's grammar takes for a function's name, which the search path then decides.
+const FUNCTION_KEYWORDS: &str = "authorization binary collation concurrently cross current_schema freeze full ilike inner \
+    is isnull join left like natural notnull outer overlaps overlay right similar substring tablesample verbose";
+
+/// Whether a call by this word, with no quotes and no schema, is syntax, as `coalesce` is. It then means no function of anybody's.
+pub fn is_syntax(word: &str, locale: &Locale) -> bool {
+    let is_among = |words: &str| words.split(' ').any(|it| it == word);
+    (is_among(KEYWORDS) || is_later_keyword(word, locale)) && !is_among(FUNCTION_KEYWORDS)
+}
+
+fn is_later_keyword(name: &str, locale: &Locale) -> bool {
+    let mut later = LATER_KEYWORDS.iter().filter(|(since, _)| *since <= locale.conventions.major_version);
+    later.any(|(_, words)| words.split(' ').any(|word| word == name))
+}
+
 /// As a server of the session's version prints it.
 pub fn quote_name_in(name: &str, locale: &Locale) -> String {
-    let mut later = LATER_KEYWORDS.iter().filter(|(since, _)| *since <= locale.conventions.major_version);
-    if locale.conventions.quotes_all_names || later.any(|(_, words)| words.split(' ').any(|word| word == name)) {
+    if locale.conventions.quotes_all_names || is_later_keyword(name, locale) {
         enclosed("", name, '"', &['"'])
     } else {
         quote_name(name)

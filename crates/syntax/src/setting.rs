@@ -23,6 +23,9 @@ pub trait SettingValues: Send + Sync {
     /// Whether the source's server may give this setting a value that replicas are not told.
     fn is_withheld(&self, name: &str) -> bool;
 
+    /// Notes that a function has set this name, which has a dot. As in PostgreSQL it is empty from then on, and not missing.
+    fn note_set(&self, name: &str) -> SqlResult<()>;
+
     /// What SHOW would print after a SET. With no value, after a RESET.
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String>;
 }

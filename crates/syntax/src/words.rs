@@ -28,6 +28,8 @@ impl Words {
             matches!(&self.0.peek_nth_token_ref(index).token,
                 Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
         });
+        // A word before a dot is a name, as in `SET session.user_id`.
+        let found = found && self.0.peek_nth_token_ref(phrase.split_ascii_whitespace().count()).token != Token::Period;
         if found {
             phrase.split_ascii_whitespace().for_each(|_| self.0.advance_token());
         }

@@ -40,6 +40,11 @@ impl Origin {
         Origin::Printed(Arc::new(ViewQuery { is_security_invoker: true, calls, ..ViewQuery::default() }))
     }
 
+    /// The view within which to bind a printed expression that belongs to no view or function, as a generated column's does.
+    pub fn plain_definition() -> Arc<ViewQuery> {
+        Arc::new(ViewQuery { is_security_invoker: true, ..ViewQuery::default() })
+    }
+
     /// The view within which a query's binder starts, if there is one.
     pub fn within(&self) -> Option<&Arc<ViewQuery>> {
         match self {

@@ -7,7 +7,7 @@ use freshet_types::settings::CollationDefinition;
 use freshet_types::{
     Declared, EnumType, Interned, Limit, OpaqueType, SqlError, SqlResult, SqlState, TableName, Type, TypeFacts,
 };
-use freshet_value::composite::built_in_name;
+use freshet_value::composite::{RECORD, built_in_name};
 use freshet_value::format::oid::{UNCHECKED_TEXTS, system_type};
 use freshet_value::format::{type_oid, with_modifier};
 use freshet_value::known::{Known, find_built_in};
@@ -74,6 +74,12 @@ pub fn base_oid(routine: &Routine, mut oid: u32) -> u32 {
         oid = domain.inner;
     }
     oid
+}
+
+/// Whether a value of the type with this oid may have fields.
+pub fn may_be_row(routine: &Routine, oid: u32) -> bool {
+    let base = base_oid(routine, oid);
+    base == RECORD || is_polymorphic(base) || routine.types.get(&base).is_some_and(|it| matches!(it.kind, 'c' | 't'))
 }
 
 impl Polymorphism {

@@ -213,7 +213,14 @@ impl Binder<'_> {
             };
             found.map(|&(_, ty)| context.relations()?.check_settled(ty).map(|()| ty)).transpose()
         }));
-        binder.resolver = Some(Box::new(|expr, depth, parameters| {
+        binder.resolver = Some(Box::new(|asked, depth, parameters| {
+            let expr = match asked {
+                scalar::Asked::Node(expr) => expr,
+                scalar::Asked::Row(alias, shape) => {
+                    *shape = self.row_shape(alias);
+                    return Ok(None);
+                }
+            };
             std::mem::swap(parameters, &mut self.parameter_types);
             let resolved = self.deeper(depth, |binder| binder.as_tables(false, |binder| binder.resolve(expr)));
             std::mem::swap(parameters, &mut self.parameter_types);

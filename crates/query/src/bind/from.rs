@@ -132,6 +132,10 @@ impl Binder<'_> {
                 let mut joined = self.joined(table_with_joins, lateral_scopes)?;
                 check_alias(alias.as_ref(), self.excluded_columns.len() > excluded_before)?;
                 joined.attributes.retain(|column| alias.is_none() || !column.is_later);
+                // The whole row of a join is a record.
+                for column in joined.attributes.iter_mut().filter(|_| alias.is_some()) {
+                    (column.row_type, column.field_name) = (None, None);
+                }
                 let is_empty = joined.attributes.is_empty();
                 self.empty_tables.extend(alias.iter().filter(|_| is_empty).map(|it| super::identifier(&it.name)));
                 joined.aliased(alias.as_ref())

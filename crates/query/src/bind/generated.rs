@@ -5,6 +5,7 @@
 //! that use it.
 
 use freshet_sql::generated::parse_generated;
+use freshet_sql::routines::Origin;
 use freshet_types::{SqlResult, Table};
 
 use super::Binder;
@@ -18,11 +19,13 @@ impl Binder<'_> {
             return Ok(scanned);
         }
         let outer_scopes = std::mem::take(&mut self.scopes);
+        self.views.push(Origin::plain_definition());
         let mut values = Vec::new();
         for (column, stored) in table.columns.iter().zip(&scanned.attributes) {
             let computed = column.computed.as_ref().and_then(|sql| self.compute(sql, stored, &scanned).ok());
             values.push((column.name.clone(), computed.unwrap_or_else(|| stored.typed())));
         }
+        self.views.pop();
         self.scopes = outer_scopes;
         self.project(scanned.plan, values)
     }

@@ -9,7 +9,7 @@ use datafusion::common::Column;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use freshet_sql::access::Readable;
-use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, TableName, Type};
 use freshet_value::locale::Derivation;
 use sqlparser::ast;
 
@@ -55,6 +55,10 @@ pub struct Attribute {
     pub is_function_value: bool,
     /// A stored table's column that an alias has given another name.
     pub is_renamed: bool,
+    /// The table, view or composite type of whose row it is a field.
+    pub row_type: Option<Arc<TableName<'static>>>,
+    /// Its name in the composite type that a function returns, which no alias changes.
+    pub field_name: Option<String>,
     /// Its table has an excluded column, so a row that holds this one is not whole.
     pub lacks_sibling: bool,
     /// Merged by USING, and so reached only through its table's name.
@@ -135,7 +139,9 @@ impl Relation {
     }
 
     pub fn named(mut self, schema: Option<&str>, table: &str) -> Relation {
+        let row_type = schema.map(|schema| Arc::new(TableName::new(schema.to_owned(), table.to_owned())));
         for attribute in &mut self.attributes {
+            attribute.row_type = row_type.clone().or(attribute.row_type.take());
             (attribute.schema, attribute.table) = (schema.map(str::to_owned), Some(table.to_owned()));
         }
         self
@@ -159,6 +165,8 @@ impl Binder<'_> {
             is_later: false,
             is_function_value: false,
             is_renamed: false,
+            row_type: None,
+            field_name: None,
             lacks_sibling: false,
             merged: false,
             key: None,

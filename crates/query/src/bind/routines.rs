@@ -2,6 +2,7 @@
 //! and each column is then taken out of its row.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use datafusion::logical_expr::Expr;
 use freshet_sql::scalar::TableFunction;
@@ -40,12 +41,12 @@ impl Binder<'_> {
     /// Each row of `left`, beside each row that the function gives for it. Unless `is_inner`, one that gets none is kept.
     pub fn beside_routine(&mut self, left: Relation, call: &RoutineInFrom<'_>, is_inner: bool) -> SqlResult<Relation> {
         self.count_relations(1)?;
-        let (mut columns, mut is_row) = Default::default();
+        let (mut columns, mut is_row, mut row_type) = Default::default();
         let definitions = call.alias.map_or(&[][..], |alias| &alias.columns);
         let rows = self.in_scope(left.attributes.clone(), Clause::Rows("functions in FROM"), |binder| {
             binder.lowered(Vec::new(), |scalar| {
                 let rows;
-                TableFunction { rows, columns, is_row } =
+                TableFunction { rows, columns, is_row, row_type } =
                     scalar.table_function(call.name, call.arguments, definitions)?;
                 scalar.settle(rows)
             })
@@ -60,6 +61,8 @@ impl Binder<'_> {
         let name = call.name.0.last().and_then(|part| part.as_ident()).map(identifier).unwrap_or_default();
         let own_name = call.alias.map_or(name.clone(), |alias| identifier(&alias.name));
         let (mut attributes, mut fields) = (Vec::new(), Vec::new());
+        // With its ordinality a row is a record.
+        let row_type = row_type.filter(|_| !call.has_ordinality).map(Arc::new);
         for (at, column) in columns.into_iter().enumerate() {
             let operand = operand_of(0, &row.typed());
             let value = self.lowered(vec![row.typed()], |scalar| {
@@ -68,7 +71,15 @@ impl Binder<'_> {
             let attribute = self.attribute(if column.name.is_empty() { &own_name } else { &column.name }, column.of.ty);
             fields.push(attribute.defined_as(value.expr));
             let (collation, declared) = (column.of.collation(), column.of.facts.declared);
-            attributes.push(Attribute { is_function_value: !is_row, collation, declared, ..attribute });
+            let (row_type, field_name) = (row_type.clone(), row_type.as_ref().map(|_| column.name));
+            attributes.push(Attribute {
+                is_function_value: !is_row,
+                collation,
+                declared,
+                row_type,
+                field_name,
+                ..attribute
+            });
         }
         attributes.extend(call.has_ordinality.then_some(place));
         let mut alias = call.alias.cloned();

@@ -5,7 +5,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, exists, lit, when};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
-use freshet_sql::scalar::{Purpose, check_overloads, name_in_schema, row_fields};
+use freshet_sql::scalar::{Purpose, RowShape, check_overloads, name_in_schema, row_fields};
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlResult, Type};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr};
@@ -115,7 +115,8 @@ impl Binder<'_> {
         }
         let (has_key, mut members) = (columns[0].key.is_some(), Vec::new());
         for column in columns.into_iter().filter(|column| !column.is_system) {
-            members.extend([name(column.name.clone()), seen_from(depth, column.if_granted()?)]);
+            let key = column.field_name.as_ref().unwrap_or(&column.name);
+            members.extend([name(key.clone()), seen_from(depth, column.if_granted()?)]);
         }
         let all_null = conjunction(members.iter().skip(1).step_by(2).map(|field| field.expr.clone().is_null()));
         let row = self.apply("row as json", members)?;
@@ -124,6 +125,20 @@ impl Binder<'_> {
         let in_doubt = if has_key { unknown_truth() } else { all_null.clone() };
         let no_row = self.apply("json of no row", vec![Typed::new(in_doubt, Type::Bool)])?;
         Ok(Some(Typed { expr: when(all_null, no_row.expr).otherwise(row.expr).explained()?, ..row }))
+    }
+
+    /// What the whole row that goes by `alias` is, for one of the source's functions to take.
+    pub fn row_shape(&self, alias: &ast::Ident) -> Option<RowShape> {
+        let reference = Reference::of_path(std::slice::from_ref(alias)).ok()?;
+        let mut rows = self.scopes.iter().rev().filter_map(|scope| row_of(&scope.attributes, &reference).ok());
+        let columns = Vec::from_iter(rows.find(|row| !row.is_empty())?.into_iter().filter(|column| !column.is_system));
+        let first = columns.first().filter(|first| !first.is_function_value)?;
+        columns.iter().all(|column| !column.is_renamed).then(|| RowShape {
+            type_name: first.row_type.as_deref().cloned(),
+            columns: columns.iter().map(|column| column.name.clone()).collect(),
+            is_stored: first.row_type.is_some() && first.field_name.is_none(),
+            may_be_missing: self.has_outer_join,
+        })
     }
 
     /// `(a, b) IN (SELECT …)`, which is true if a member is equal, and otherwise unknown if one may be.

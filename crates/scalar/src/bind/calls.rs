@@ -24,6 +24,21 @@ const CALLED_CASTS: [Type; 9] =
     [Type::Date, Type::Text, Type::Int2, Type::Int4, Type::Int8, Type::Float4, Type::Float8, Type::Inet, Type::Cidr];
 const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
 
+/// The binder's own helpers that stand in texts which we write. Each checks its arguments, and needs no grant.
+const WRITTEN_HELPERS: [&str; 6] = [
+    "partition ancestors",
+    "sees objects of",
+    "sequence is called",
+    "sequence value",
+    "token types",
+    "zone of a writer",
+];
+
+/// Whether a statement may call a function by this name. Operators and helpers lie in the same tables, under names that are no words.
+fn may_be_written(name: &str) -> bool {
+    name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(&byte)) || WRITTEN_HELPERS.contains(&name)
+}
+
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> SqlResult<Typed> {
         if let Some(value) = self.routine(call)? {
@@ -34,7 +49,7 @@ impl Binder<'_> {
             .or_else(|| {
                 name_in_schema(&call.name, INFORMATION_SCHEMA).map(|name| format!("{INFORMATION_SCHEMA}.{name}").into())
             })
-            .filter(|_| call.over.is_none())
+            .filter(|name| call.over.is_none() && may_be_written(name))
             .ok_or_else(refuse)?;
         if AGGREGATES.contains(&&*name) {
             return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate functions are not allowed here"));

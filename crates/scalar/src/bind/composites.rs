@@ -1,13 +1,14 @@
 //! Values of [composite types](freshet_value::composite): building one, and taking a field of one.
 
 use freshet_types::database::View;
-use freshet_types::{Declared, SqlError, SqlResult, SqlState, TableName, Type, Value};
+use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, Table, TableName, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::composite::fields_of;
 use freshet_value::format::{source_name, type_name};
+use freshet_value::typing::element_type;
 use sqlparser::ast::{self, Ident};
 
-use super::{Binder, Typed};
+use super::{Asked, Binder, RowShape, Typed};
 use crate::Expr;
 use crate::routines::{Descriptor, Member, composite_type, members_of};
 
@@ -50,7 +51,8 @@ impl Binder<'_> {
             if of.facts.declared != value.declared {
                 of.facts.declared = Declared::Base;
             }
-            values.push(Typed::new(self.coerce(value, of.ty, Coercion::Explicit)?, of.ty));
+            let value = Typed::new(self.coerce(value, of.ty, Coercion::Explicit)?, of.ty);
+            values.push(self.fitted(value, of)?);
         }
         self.composite(values, source_name(ty).map_or(ty, |name| composite_type(name.clone(), &wanted)))
     }
@@ -67,7 +69,7 @@ impl Binder<'_> {
         self.field("field of row", row, at, &fields[at].of)
     }
 
-    /// The whole row of what goes by the name `alias`, if that has the columns of the table whose row type is `ty`.
+    /// The whole row of what goes by the name `alias`, if the source would take that for a row of the table whose type is `ty`.
     pub(super) fn whole_row(&mut self, alias: &Ident, ty: Type, view: &dyn View) -> Option<Typed> {
         let name = source_name(ty).filter(|_| fields_of(ty).is_some())?;
         let table = view.table(&TableName::new(&*name.schema, &*name.name).spelled()).ok()??;
@@ -76,23 +78,72 @@ impl Binder<'_> {
         if is_sources_text && !table.excluded_columns.is_empty() {
             return None;
         }
-        let mut fields = Vec::new();
-        for column in &table.columns {
-            let path = [
-                Ident { span: sqlparser::tokenizer::Span::empty(), ..alias.clone() },
-                Ident::with_quote('"', &column.name),
-            ];
-            fields.push(
-                self.resolver.as_mut()?(&ast::Expr::CompoundIdentifier(path.into()), self.depth, &mut self.parameters)
-                    .ok()?
-                    .filter(|it| it.ty == Some(column.ty))?,
-            );
+        let mut shape = None;
+        self.resolver.as_mut()?(Asked::Row(alias, &mut shape), self.depth, &mut self.parameters).ok()?;
+        let RowShape { type_name, columns, is_stored, may_be_missing } = shape?;
+        let names = match type_name.map(|name| name.spelled().to_string()) {
+            Some(own) if own == table.name => columns,
+            // A child has its parent's columns by their names.
+            Some(own) if has_descendant(&table, &own, view) => table.columns.iter().map(|it| it.name.clone()).collect(),
+            // A record's fields count by their places, those of excluded columns too.
+            None if table.excluded_columns.is_empty() => columns,
+            _ => return None,
+        };
+        if names.len() != table.columns.len() {
+            return None;
         }
-        // The row that an outer join has not found is NULL as a whole.
-        let witness = table.primary_key.first().copied().or_else(|| table.columns.iter().position(|it| it.not_null))?;
-        let branches = vec![(Expr::IsNull(fields[witness].expr.clone().into()), Expr::Constant(Value::Null))];
+        let mut fields = Vec::new();
+        for (name, column) in names.iter().zip(&table.columns) {
+            let path =
+                [Ident { span: sqlparser::tokenizer::Span::empty(), ..alias.clone() }, Ident::with_quote('"', name)];
+            let field = Asked::Node(&ast::Expr::CompoundIdentifier(path.into()));
+            let field = self.resolver.as_mut()?(field, self.depth, &mut self.parameters).ok()?;
+            fields.push(field.filter(|it| it.ty == Some(column.ty))?);
+        }
+        if !may_be_missing {
+            return self.composite(fields, ty).ok();
+        }
+        // The row that an outer join has not found is NULL as a whole. Only a table's constraint can tell it from others.
+        let witness = table.primary_key.first().copied().or_else(|| table.columns.iter().position(|it| it.not_null));
+        let is_missing = Expr::IsNull(fields[witness.filter(|_| is_stored)?].expr.clone().into());
+        let branches = vec![(is_missing, Expr::Constant(Value::Null))];
         Some(Typed::new(Expr::Case { branches, otherwise: self.composite(fields, ty).ok()?.expr.into() }, ty))
     }
+
+    /// Cuts or rounds a value as the field `of` of a row does.
+    fn fitted(&mut self, value: Typed, of: &Descriptor) -> SqlResult<Typed> {
+        let modifier = match (&of.facts.limit, self.caller.map(|caller| caller.context)) {
+            (Limit::Name | Limit::Char, _) => return self.cut_to(&of.facts.limit, value),
+            (Limit::Modifier(modifier), _) => Some(*modifier),
+            (Limit::OfColumn(column), Some(context)) if context.frame.calls.is_some() => {
+                context.runtime.planner.column_types().modifier(column, context)?
+            }
+            // With no statement it is bound only to learn its types.
+            (Limit::OfColumn(_) | Limit::None, _) => None,
+        };
+        match (modifier, of.ty) {
+            // These have their modifiers in their types.
+            (None, _) | (_, Type::Numeric(_) | Type::Varchar(_) | Type::Char(_)) => Ok(value),
+            (Some(places), Type::Timestamp | Type::TimestampTz | Type::Time) => {
+                self.call("with precision", vec![value, Typed::constant(Value::Int(places.into()), Type::Int4)])
+            }
+            _ => Err(SqlError::unsupported("a cast to a row that limits an interval or an array's elements")),
+        }
+    }
+
+    /// A text, or an array of them, as a `name` or a `"char"`.
+    pub(super) fn cut_to(&mut self, limit: &Limit, value: Typed) -> SqlResult<Typed> {
+        let (function, bytes_max) = if *limit == Limit::Name { ("name", 63) } else { ("\"char\"", 1) };
+        match value.ty.and_then(element_type) {
+            Some(_) => self.call("array of names", vec![value, Typed::constant(Value::Int(bytes_max), Type::Int4)]),
+            None => self.call(function, vec![value]),
+        }
+    }
+}
+
+fn has_descendant(table: &Table, name: &str, view: &dyn View) -> bool {
+    let is_above = |child: &String| view.table(child).ok().flatten().is_some_and(|it| has_descendant(&it, name, view));
+    table.children.iter().any(|child| child == name) || table.children.iter().any(is_above)
 }
 
 fn number(at: usize) -> Typed {

@@ -15,7 +15,7 @@ use freshet_value::locale::Derivation;
 use freshet_value::typing::is_collatable;
 use sqlparser::ast;
 
-use super::{Binder, Typed};
+use super::{Asked, Binder, Typed};
 use crate::routines::{
     Caller, Descriptor, Origin, Precedence, RoutineCall, Variable, absent_field, only_expression, parse_expression,
 };
@@ -127,7 +127,7 @@ impl Binder<'_> {
             return Ok(None);
         }
         let Some(resolve) = &mut self.resolver else { return Ok(None) };
-        match resolve(expr, self.depth, &mut self.parameters)
+        match resolve(Asked::Node(expr), self.depth, &mut self.parameters)
             .or_else(|error| self.computed_field(expr, error).map(Some))?
         {
             // On the source only a superuser may set this, so a session's value cannot be trusted.

@@ -36,7 +36,7 @@ use freshet_syntax::as_collate;
 use freshet_syntax::error::{ambiguous_column, check_replicated, expression_too_deep, no_parameter};
 pub use freshet_syntax::types::system_type;
 use freshet_types::routine::BoundCalls;
-use freshet_types::{Column, Declared, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Column, Declared, SqlError, SqlResult, SqlState, TableName, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::composite::fields_of;
 use freshet_value::format::{parse_text, type_name};
@@ -110,7 +110,27 @@ pub type SourceTypes<'a> = Box<dyn Fn(&Reference<'_>) -> SqlResult<Option<Type>>
 /// It is told how many nodes enclose the one that it is asked about, and is lent the parameters' types
 /// so far, since a subquery sees those and may settle more.
 pub type Resolver<'a> =
-    Box<dyn FnMut(&ast::Expr, usize, &mut Vec<Option<Type>>) -> SqlResult<Option<Typed>> + Send + 'a>;
+    Box<dyn FnMut(Asked<'_>, usize, &mut Vec<Option<Type>>) -> SqlResult<Option<Typed>> + Send + 'a>;
+
+/// What a [`Resolver`] is asked for.
+pub enum Asked<'a> {
+    /// The value of a node, if only a query can have it.
+    Node(&'a ast::Expr),
+    /// The shape of the whole row that goes by a name in FROM. It is put in the second place, if it is known.
+    Row(&'a Ident, &'a mut Option<RowShape>),
+}
+
+/// What the source takes the whole row of something in FROM for.
+pub struct RowShape {
+    /// The table, view or composite type whose row it is. With none it is a `record`.
+    pub type_name: Option<TableName<'static>>,
+    /// Its columns as the query names them, in order.
+    pub columns: Vec<String>,
+    /// Whether it comes straight from a table, and so meets that table's constraints.
+    pub is_stored: bool,
+    /// Whether an outer join may have left it NULL as a whole.
+    pub may_be_missing: bool,
+}
 
 /// A subquery, and the names of the columns around it.
 type Undescribed = (ast::Query, Vec<String>);

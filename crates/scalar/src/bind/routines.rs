@@ -5,19 +5,23 @@ use std::sync::Arc;
 use freshet_context::namespace::{PG_CATALOG, Reference};
 use freshet_syntax::SPREAD_ARGUMENT;
 use freshet_syntax::error::syntax_error;
+use freshet_syntax::quote::is_syntax;
+use freshet_syntax::types::type_name;
 use freshet_types::overrides::CalledType;
 use freshet_types::routine::{MovingForm, Parameter, Routine};
-use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::cast::Coercion;
+use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, TableName, Type, Value};
+use freshet_value::cast::{Coercion, changes_nothing};
 use freshet_value::composite::{RECORD, fields_of};
-use freshet_value::format::type_oid;
+use freshet_value::format::{source_name, type_oid};
 use freshet_value::generic::Generic;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{array_type, element_type, is_collatable, is_string, unbounded};
+use sqlparser::ast::DuplicateTreatment::Distinct;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName};
 
 use super::domains::check_polymorphic_literals;
 use super::extensions::stand_in;
+use super::oids::name_bytes_max;
 use super::{Binder, Denial, Typed, system_type};
 use crate::routines::{
     Argument, Caller, Choice, Descriptor, Member, Origin, Returned, RoutineCall, RoutineUse, Shape, Types, candidates,
@@ -40,6 +44,8 @@ pub struct TableFunction {
     pub columns: Vec<Member>,
     /// Whether the function returns rows, and not single values.
     pub is_row: bool,
+    /// The type of those rows, unless that is `record`.
+    pub row_type: Option<TableName<'static>>,
 }
 
 /// A call whose function has been chosen.
@@ -53,6 +59,9 @@ impl<'a> Binder<'a> {
     pub fn calls_source(&self, name: &ObjectName) -> bool {
         let Some(last) = name.0.last().and_then(|part| part.as_ident()) else { return false };
         let Some(entry) = self.locale.overrides.routines_named(&identifier(last)).next() else { return false };
+        if name.0.len() == 1 && last.quote_style.is_none() && is_syntax(&identifier(last), self.locale) {
+            return false;
+        }
         let Some((caller, name)) = self.caller.and_then(|it| Some((it, reference(name, it).ok()?))) else {
             return !entry.has_built_in_namesake;
         };
@@ -186,13 +195,15 @@ impl<'a> Binder<'a> {
             ));
         }
         let (call, arguments) = self.routine_call(chosen, Shape::Rows, definitions)?;
-        let Returned { mut columns, is_row, .. } = call.returned.clone();
+        let Returned { mut columns, is_row, ty } = call.returned.clone();
+        let row_type = source_name(ty).filter(|it| is_row && it.oid != RECORD);
+        let row_type = row_type.map(|it| TableName::new(it.schema.to_string(), it.name.to_string()));
         // A row's fields have collations of their own.
         if !is_row && columns[0].of.facts.collation.is_none() && is_collatable(columns[0].of.ty) {
             // A conflict is an error only where the collation is needed, and so is a name that none has.
             columns[0].of.facts.collation = Some(call.collation.name().unwrap_or("of two that conflict").into());
         }
-        Ok(TableFunction { rows: node(call, arguments), columns, is_row })
+        Ok(TableFunction { rows: node(call, arguments), columns, is_row, row_type })
     }
 
     fn choose_routine(&mut self, written: &ObjectName, given: &[FunctionArg]) -> SqlResult<Chosen> {
@@ -417,15 +428,8 @@ impl<'a> Binder<'a> {
                 Expr::Output(value.expr.into(), own)
             }
             _ if let limit @ (Limit::Name | Limit::Char) = &of.facts.limit => {
-                let (function, bytes_max) = if *limit == Limit::Name { ("name", 63) } else { ("\"char\"", 1) };
                 let value = Typed::new(self.coerce(value, ty, Coercion::Implicit)?, ty);
-                match element_type(ty) {
-                    Some(_) => {
-                        self.call("array of names", vec![value, Typed::constant(Value::Int(bytes_max), Type::Int4)])?
-                            .expr
-                    }
-                    None => self.call(function, vec![value])?.expr,
-                }
+                self.cut_to(limit, value)?.expr
             }
             _ => self.coerce(value, ty, Coercion::Implicit)?,
         };
@@ -459,7 +463,12 @@ impl<'a> Binder<'a> {
             let data_type =
                 definition.data_type.as_ref().ok_or_else(|| syntax_error("a column definition has no type"))?;
             self.check_type_name(data_type)?;
-            let of = Descriptor::plain(self.type_of(data_type)?);
+            let mut of = Descriptor::plain(self.type_of(data_type)?);
+            of.facts.limit = match (type_name(data_type).as_deref(), name_bytes_max(data_type)) {
+                (Some("name" | "sql_identifier"), _) | (_, Some(63)) => Limit::Name,
+                (Some("char"), _) | (_, Some(_)) => Limit::Char,
+                _ => Limit::None,
+            };
             outputs.push(Member { name: identifier(&definition.name).into_owned(), of });
         }
         let mut whole = if routine.returns == RECORD {
@@ -490,7 +499,15 @@ impl<'a> Binder<'a> {
         let fields =
             returned.columns.iter().enumerate().map(|(at, column)| self.field_of_row(row.clone(), at, &column.of));
         let mut fields = fields.collect::<SqlResult<Vec<_>>>()?;
-        if returned.is_row { self.composite(fields, returned.ty) } else { Ok(fields.remove(0)) }
+        if !returned.is_row {
+            return Ok(fields.remove(0));
+        }
+        // Beside a longer set in the same list, there is no encoded row either.
+        let is_missing = self.field_of_row(row, fields.len(), &Descriptor::plain(Type::Bool))?.expr;
+        let is_missing = Expr::Coalesce(vec![is_missing, Expr::Constant(Value::Bool(true))]);
+        let (branches, otherwise) =
+            (vec![(is_missing, Expr::Constant(Value::Null))], self.composite(fields, returned.ty)?.expr.into());
+        Ok(Typed::new(Expr::Case { branches, otherwise }, returned.ty))
     }
 
     /// One of the source's aggregates is a function of the array of a group's values.
@@ -507,6 +524,11 @@ impl<'a> Binder<'a> {
             && (form == MovingForm::InAnyFrame || self.frame_moves(over))
         {
             return Err(SqlError::unsupported(format_args!("the moving form of aggregate {}", call.name)));
+        }
+        // The source converts the arguments first, which may make two of them equal, or tell them apart.
+        let is_distinct = matches!(&call.args, FunctionArguments::List(it) if it.duplicate_treatment == Some(Distinct));
+        if is_distinct && !changes_nothing(*given, types.of(choice.wanted[0])?) {
+            return Err(refusal().with_hint("Cast the argument of DISTINCT to the type that the aggregate takes."));
         }
         let state = types.of(steps.state_type)?;
         let array = array_type(*given).and(types.of(choice.wanted[0])).and_then(array_type)?;

@@ -28,6 +28,15 @@ pub fn assign(
     if context.frame.is_for_index() && from.ty != to.ty && !converts_alike_everywhere(from.ty, to.ty) {
         return Err(depends_on_session());
     }
+    // An interval's fields decide how the source reads a bare number: as `interval day`, '3' is three days.
+    if to.ty == Type::Interval
+        && matches!(&value, Value::Text(text) if !text.trim_end().ends_with(char::is_alphabetic))
+        && modifier_of(to, domains, context)?.is_some()
+    {
+        return Err(
+            SqlError::unsupported("assigning this text to an interval that has fields").with_hint("Give it a unit.")
+        );
+    }
     let (given, value) = with_names(value, from.ty, to.ty, context)?;
     let mut value = convert(value, given, to.ty, &context.locale)?;
     if to.facts.limit != Limit::None && to.facts.limit != from.facts.limit {
@@ -50,6 +59,17 @@ pub fn assign(
         _ => {}
     }
     Ok(value)
+}
+
+/// The modifier of a variable or a field, if it has one that its type does not hold.
+fn modifier_of(of: &Descriptor, domains: &Domains, context: &Context) -> SqlResult<Option<i32>> {
+    let known = context.runtime.planner.column_types();
+    match (&of.facts.limit, of.facts.declared) {
+        (Limit::Modifier(modifier), _) => Ok(Some(*modifier)),
+        (_, Declared::Domain(oid)) if !domains.have(oid) => Ok(known.domain(oid, context)?.modifier),
+        (Limit::OfColumn(column), _) => known.modifier(column, context),
+        _ => Ok(None),
+    }
 }
 
 /// Converts as PL/pgSQL's `exec_cast_value` does: by an assignment's cast, or else through text.

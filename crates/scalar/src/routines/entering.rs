@@ -33,6 +33,10 @@ impl SettingValues for Overlaid {
             || self.outer.as_ref().is_some_and(|outer| outer.is_withheld(name))
     }
 
+    fn note_set(&self, name: &str) -> SqlResult<()> {
+        self.outer.as_ref().map_or(Ok(()), |outer| outer.note_set(name))
+    }
+
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
         self.outer.as_ref().ok_or_else(|| SqlError::unsupported("changing a setting here"))?.checked(name, value)
     }
@@ -92,6 +96,9 @@ fn set(name: &str, value: &str, context: &mut Context) -> SqlResult<()> {
         }
         name => shown(name, value),
     };
+    if let Some(outer) = context.session.settings.as_ref().filter(|_| name.contains('.')) {
+        outer.note_set(name)?;
+    }
     context.session.settings =
         Some(Arc::new(Overlaid { outer: context.session.settings.take(), name: name.into(), value: shown }));
     Ok(())

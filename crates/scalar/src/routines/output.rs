@@ -28,7 +28,7 @@ pub struct Returned {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shape {
     Value,
-    /// An array of `bytea`, each of which is an encoded row.
+    /// An array of `bytea`, each of which is an encoded row. After a row's fields, one more says whether it is NULL as a whole.
     Rows,
 }
 
@@ -89,15 +89,23 @@ impl<'a> Output<'a> {
                 self.value = compose(values.iter().zip(columns.iter().map(|column| column.of.ty)), locale)?;
             }
             Shape::Value => self.value = values.remove(0),
-            Shape::Rows => {
-                let mut row = Vec::new();
-                values.iter().for_each(|value| Field::from(value).encode(&mut row));
-                Field::Bytes(&row).encode(&mut self.rows);
-                check_length(self.rows.len()).and(check_elements(self.count))?;
-                charge(&mut self.tally, row.len(), self.context)?;
-            }
+            Shape::Rows => self.encode(&values, false)?,
         }
         Ok(())
+    }
+
+    /// Adds to a set a row that is NULL as a whole. In FROM, each of its fields is.
+    pub fn push_missing_row(&mut self) -> SqlResult<()> {
+        self.count += 1;
+        self.encode(&vec![Value::Null; self.returned.columns.len()], true)
+    }
+
+    fn encode(&mut self, fields: &[Value], is_missing: bool) -> SqlResult<()> {
+        let (mut row, last) = (Vec::new(), self.returned.is_row.then_some(Value::Bool(is_missing)));
+        fields.iter().chain(&last).for_each(|value| Field::from(value).encode(&mut row));
+        Field::Bytes(&row).encode(&mut self.rows);
+        check_length(self.rows.len()).and(check_elements(self.count))?;
+        charge(&mut self.tally, row.len(), self.context)
     }
 
     /// The result. In FROM, a function that returns no set has one row even if it gave none.

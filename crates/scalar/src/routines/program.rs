@@ -11,7 +11,7 @@ use freshet_value::cast::{Coercion, can_cast};
 use freshet_value::composite::{field_texts, field_value};
 use freshet_value::format::{parse_text, type_name, type_oid};
 use freshet_value::locale::Conventions;
-use freshet_value::typing::element_type;
+use freshet_value::typing::{element_type, unbounded};
 
 use super::assignment::convert;
 use super::descriptor::{Descriptor, members_of};
@@ -114,7 +114,10 @@ fn run_sql(
                 let fields = field_texts(text)?.into_iter().zip(&given);
                 row = fields.map(|(text, of)| field_value(text.as_deref(), of.ty)).collect::<SqlResult<_>>()?;
             }
-            (Some(_), _) if routine.returns_set => row = vec![Value::Null; given.len()],
+            (Some(_), _) if routine.returns_set => {
+                output.push_missing_row()?;
+                continue;
+            }
             (Some(_), _) => continue,
             (None, _) => {}
         }
@@ -133,7 +136,9 @@ fn fold(
 ) -> SqlResult<Value> {
     let (steps, locale) = (routine.aggregate.as_ref().expect("the program is an aggregate's"), &context.locale);
     let types = [types[1].ty, element_type(types[0].ty).expect("a group comes as an array")].map(Descriptor::plain);
-    let mut state = steps.initial_state.as_ref().map(|text| parse_text(text, types[0].ty, locale)).transpose()?;
+    let initial =
+        |text: &String| convert(parse_text(text, types[0].ty, locale)?, unbounded(types[0].ty), types[0].ty, locale);
+    let mut state = steps.initial_state.as_ref().map(initial).transpose()?;
     let values = if group.is_null() { Vec::new() } else { Array::decode(group)?.elements };
     for value in values {
         context.interrupt.check()?;

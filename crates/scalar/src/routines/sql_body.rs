@@ -10,7 +10,8 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::Conventions;
 use sqlparser::ast::{self, SelectItem};
 
-use super::variables::{Meaning, Precedence, mark, parameter_of};
+use super::types::may_be_row;
+use super::variables::{Meaning, Precedence, check_whole_variables, mark, parameter_of};
 
 /// Parses a statement that must only read.
 pub fn parse_read(text: &str) -> SqlResult<ast::Query> {
@@ -69,6 +70,8 @@ pub fn queries(routine: &Routine, conventions: Conventions) -> SqlResult<Vec<ast
             Some(value) => parse_read(&format!("SELECT {value}"))?,
             None => parse_read(text)?,
         };
+        let is_row = |name: &String| routine.inputs().any(|it| it.name == *name && may_be_row(routine, it.type_oid));
+        check_whole_variables(&query, Precedence::Column, is_row)?;
         if routine.has_standard_body() {
             // PostgreSQL's `get_parameter` prints `function.parameter`, even beside a table of that
             // name. It prints the bare name only where no table is in sight.

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use freshet_syntax::walk;
-use freshet_types::{Interned, OpaqueType, Type};
+use freshet_types::{Interned, OpaqueType, SqlError, SqlResult, Type};
 use freshet_value::composite::built_in_name;
 use sqlparser::ast::{self, Ident};
 use sqlparser::tokenizer::{Location, Span};
@@ -99,4 +99,91 @@ pub fn mark(tree: &mut impl walk::Tree, precedence: Precedence, mut find: impl F
         }
         ControlFlow::Continue(())
     });
+}
+
+/// Refuses `r.*` where `r` means a variable, and a table that goes by the name of a variable which comes before it. Only
+/// names in expressions are [marked](mark), so the binders would take either for the table's whole row.
+pub fn check_whole_variables(
+    query: &ast::Query,
+    precedence: Precedence,
+    is_row: impl Fn(&String) -> bool,
+) -> SqlResult<()> {
+    let mut names = WholeRows::default();
+    let ControlFlow::<Infallible>::Continue(()) = walk::visit(query, &mut names);
+    let comes_first = precedence == Precedence::Variable;
+    let starred = names.starred.iter().filter(|name| comes_first || !names.tables.contains(name));
+    let alone = names.alone.iter().filter(|name| comes_first && names.tables.contains(name));
+    match starred.chain(alone).find(|name| is_row(name)) {
+        Some(name) => {
+            Err(SqlError::unsupported(format_args!("the whole of the variable {name} here"))
+                .with_hint("Name its fields."))
+        }
+        None => Ok(()),
+    }
+}
+
+/// The names in a query that may mean whole rows.
+#[derive(Default)]
+struct WholeRows {
+    /// What FROM calls its tables.
+    tables: Vec<String>,
+    /// Those before `.*`.
+    starred: Vec<String>,
+    /// Those that are an expression by themselves.
+    alone: Vec<String>,
+}
+
+impl WholeRows {
+    fn note_star(&mut self, name: &ast::ObjectName) {
+        if let [ast::ObjectNamePart::Identifier(name)] = &name.0[..] {
+            self.starred.push(identifier(name).into());
+        }
+    }
+}
+
+impl ast::Visitor for WholeRows {
+    type Break = Infallible;
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<Infallible> {
+        for item in &select.projection {
+            if let ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _) = item
+            {
+                self.note_star(name);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<Infallible> {
+        use ast::TableFactor::{Derived, Function, NestedJoin, Table, UNNEST};
+        let name = match table {
+            Table { name, alias: None, .. } | Function { name, alias: None, .. } => {
+                name.0.last().and_then(|it| it.as_ident())
+            }
+            Table { alias, .. }
+            | Function { alias, .. }
+            | Derived { alias, .. }
+            | NestedJoin { alias, .. }
+            | UNNEST { alias, .. } => alias.as_ref().map(|alias| &alias.name),
+            _ => None,
+        };
+        self.tables.extend(name.map(|name| identifier(name).into()));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Infallible> {
+        match expr {
+            ast::Expr::Identifier(name) => self.alone.push(identifier(name).into()),
+            ast::Expr::QualifiedWildcard(name, _) => self.note_star(name),
+            ast::Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) => {
+                for argument in &list.args {
+                    if let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name)) = argument {
+                        self.note_star(name);
+                    }
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
 }

@@ -262,7 +262,8 @@ impl<'a> Session<'a> {
 
     async fn fail(&mut self, error: SqlError) -> SqlResult<()> {
         self.record_failure(&error);
-        if error.state == SqlState::CONNECTION_FAILURE {
+        // A function may raise any code.
+        if error.state == SqlState::CONNECTION_FAILURE && !error.is_the_sources() {
             return Err(error);
         }
         self.hold_replies();

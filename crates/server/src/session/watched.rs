@@ -119,6 +119,10 @@ impl SettingValues for Watched {
         self.settings().is_withheld(name)
     }
 
+    fn note_set(&self, name: &str) -> SqlResult<()> {
+        self.settings().note_set(name)
+    }
+
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
         self.settings().checked(name, value)
     }

@@ -2,8 +2,8 @@
 
 use std::slice::from_ref;
 
-use freshet_syntax::as_source_reads;
 use freshet_syntax::quote::quote_text;
+use freshet_syntax::{as_source_reads, parse_type};
 use freshet_types::routine::Routine;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::Conventions;
@@ -16,7 +16,9 @@ use super::tree::{
     Raise, Source, Statement,
 };
 use crate::routines::sql_body::parser_for;
+use crate::routines::types::may_be_row;
 use crate::routines::variables::Precedence;
+use crate::type_of;
 
 /// How deep statements may lie within each other. Parsing and running them recurse.
 const DEPTH_MAX: usize = 100;
@@ -49,6 +51,7 @@ pub fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Function>
     for (parameter, number) in routine.parameters.iter().zip(1..) {
         let variable = scopes.declare(&parameter.name);
         scopes.alias(&format!("${number}"), variable);
+        scopes.scalars.extend((!may_be_row(routine, parameter.type_oid)).then_some(variable));
     }
     scopes.declare("$0");
     scopes.declare("found");
@@ -145,7 +148,14 @@ impl Parser<'_> {
         let ty = self.declared_type()?;
         let not_null = self.tokens.take("not null");
         let default = (self.assignment_sign() || self.tokens.take("default")).then(|| self.expression(&[]));
-        Ok(Some(Declaration { variable: self.scopes.declare(&name), ty, not_null, default }))
+        let is_scalar = match &ty {
+            DeclaredType::Named { relation, .. } => parse_type(&relation.text).is_some_and(|it| type_of(&it).is_ok()),
+            DeclaredType::Like(other) => self.scopes.scalars.contains(other),
+            DeclaredType::OfRelation { .. } | DeclaredType::Record => false,
+        };
+        let variable = self.scopes.declare(&name);
+        self.scopes.scalars.extend(is_scalar.then_some(variable));
+        Ok(Some(Declaration { variable, ty, not_null, default }))
     }
 
     fn declared_type(&mut self) -> SqlResult<DeclaredType> {

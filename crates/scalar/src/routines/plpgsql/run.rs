@@ -56,7 +56,7 @@ struct Call<'a, 'o> {
     context: &'a Context,
     variables: Variables<'a>,
     output: &'a mut Output<'o>,
-    row_count: usize,
+    row_count: Cell<usize>,
     /// Whether any argument has a collation.
     has_collated_input: bool,
     /// How many of this call's blocks that are running have handlers.
@@ -105,7 +105,7 @@ pub fn run(
         context,
         variables,
         output,
-        row_count: 0,
+        row_count: 0.into(),
         has_collated_input: types.iter().any(|it| is_collatable(it.ty) && it.facts.limit != Limit::Char),
         guarded_blocks: 0,
         handled,
@@ -363,12 +363,12 @@ impl Call<'_, '_> {
             }
             _ => self.rows_of(source, rows_max)?,
         };
-        self.row_count = answer.rows.len();
+        self.row_count.set(answer.rows.len());
         if is_static {
-            self.set_found(self.row_count > 0)?;
+            self.set_found(self.row_count.get() > 0)?;
         }
         let Some(Into { targets, is_strict }) = into else { return Ok(()) };
-        match self.row_count {
+        match self.row_count.get() {
             0 if *is_strict => Err(SqlError::new(SqlState::NO_DATA_FOUND, "query returned no rows").certain()),
             2.. if *is_strict || takes_only_one => {
                 Err(SqlError::new(SqlState::TOO_MANY_ROWS, "query returned more than one row").certain())
@@ -445,9 +445,9 @@ impl Call<'_, '_> {
                 "structure of query does not match function result type",
             ));
         }
-        self.row_count = answer.rows.len();
+        self.row_count.set(answer.rows.len());
         std::mem::take(&mut answer.rows).into_iter().try_for_each(|row| self.output.push(row, answer.types()))?;
-        self.set_found(self.row_count > 0)
+        self.set_found(self.row_count.get() > 0)
     }
 
     /// A message that is no error is worked out, since that may fail, and is then dropped.
@@ -508,7 +508,7 @@ impl Call<'_, '_> {
 
     fn diagnostic(&self, item: &str) -> SqlResult<Datum> {
         if item == "row_count" {
-            return Ok(Datum::plain(Type::Int8, Value::Int(self.row_count as i64)));
+            return Ok(Datum::plain(Type::Int8, Value::Int(self.row_count.get() as i64)));
         }
         let error = self.handled_error()?;
         // Only functions' own errors are sure to have PostgreSQL's details and hints.
@@ -602,6 +602,10 @@ impl Call<'_, '_> {
             return self.check_words(query).map(|()| self.variables.datum(variable).clone());
         }
         let mut answer = self.rows(query, 2)?;
+        // As in `exec_eval_expr`, any other expression is run as a query.
+        if !query.is_simple {
+            self.row_count.set(answer.rows.len());
+        }
         let row = answer.rows.pop();
         match &answer.columns[..] {
             _ if !answer.rows.is_empty() => {

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::ops::ControlFlow;
+use std::slice::from_ref;
 
 use freshet_context::namespace::PG_CATALOG;
 use freshet_syntax::names::is_bare_call;
@@ -10,10 +11,11 @@ use freshet_types::SqlResult;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, SelectItem, SetExpr};
 
 use super::tree::{Place, Query};
+use crate::routines::folding;
 use crate::routines::fragment::Fragment;
 use crate::routines::origin::Origin;
 use crate::routines::sql_body::expression_of;
-use crate::routines::variables::{Meaning, Precedence, Variable, mark};
+use crate::routines::variables::{Meaning, Precedence, Variable, check_whole_variables, mark};
 use crate::{name_in_schema, row_fields, unparenthesized};
 
 /// The blocks and loops around a place in the body, innermost last.
@@ -21,6 +23,8 @@ pub struct Scopes {
     open: Vec<Scope>,
     /// The name of every variable so far.
     pub names: Vec<String>,
+    /// The variables that are known to hold no rows.
+    pub scalars: Vec<usize>,
     /// As `#variable_conflict` has it.
     pub precedence: Precedence,
     parse_statement: fn(&str) -> SqlResult<ast::Query>,
@@ -34,7 +38,7 @@ struct Scope {
 impl Scopes {
     /// With no block yet.
     pub fn new(precedence: Precedence, parse_statement: fn(&str) -> SqlResult<ast::Query>) -> Scopes {
-        Scopes { open: Vec::new(), names: Vec::new(), precedence, parse_statement }
+        Scopes { open: Vec::new(), names: Vec::new(), scalars: Vec::new(), precedence, parse_statement }
     }
 
     /// Begins a block or a loop.
@@ -66,8 +70,10 @@ impl Scopes {
                 let (_, variable) = scope.variables.iter().rfind(|(name, _)| Some(name) == path.first())?;
                 (path.len() <= 2).then(|| Place { variable: *variable, field: path.get(1).cloned() })
             };
+            // As in `plpgsql_ns_lookup`, a variable comes before a label, unless a field follows and it can have none.
             let is_labelled = scope.label.is_some() && scope.label.as_ref() == path.first();
-            is_labelled.then(|| find(&path[1..])).flatten().or_else(|| find(path))
+            let own = find(path).filter(|it| it.field.is_none() || !self.scalars.contains(&it.variable));
+            own.or_else(|| is_labelled.then(|| find(&path[1..])).flatten())
         })
     }
 
@@ -83,13 +89,20 @@ impl Scopes {
 
     fn parse(&self, text: &str, is_expression: bool) -> Query {
         let (mut parameters, mut is_for_json, mut only_variable, mut is_row) = (Vec::new(), Vec::new(), None, false);
-        let fragment = (self.parse_statement)(text).map(|mut query| {
+        let mut is_simple = false;
+        let checked = |query: ast::Query| {
+            let may_be_row =
+                |name: &String| self.find(from_ref(name)).is_some_and(|it| !self.scalars.contains(&it.variable));
+            check_whole_variables(&query, self.precedence, may_be_row).map(|()| query)
+        };
+        let fragment = (self.parse_statement)(text).and_then(checked).map(|mut query| {
             mark(&mut query, self.precedence, |path| {
                 let place = self.find(path)?;
                 let parameter = parameters.iter().position(|known| *known == place).unwrap_or(parameters.len());
                 parameters.extend((parameter == parameters.len()).then_some(place));
                 Some(Meaning { parameter, parts: path.len() })
             });
+            is_simple = folding::is_simple(&query);
             is_for_json = only_made_json(&query, parameters.len());
             if let Some(expr) = expression_of(&query).filter(|_| is_expression) {
                 let is_name = match unparenthesized(expr) {
@@ -111,7 +124,7 @@ impl Scopes {
             let fragment = if is_expression { Fragment::of_expression } else { Fragment::new };
             Box::new(fragment(query, Origin::Written))
         });
-        Query { fragment, parameters, is_for_json, only_variable, is_row }
+        Query { fragment, parameters, is_for_json, only_variable, is_row, is_simple }
     }
 }
 

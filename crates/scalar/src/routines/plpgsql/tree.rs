@@ -33,6 +33,8 @@ pub struct Query {
     pub only_variable: Option<usize>,
     /// Whether it was a row constructor, whose fields are now its columns.
     pub is_row: bool,
+    /// Whether it is an expression that has no subquery and no `FROM`.
+    pub is_simple: bool,
 }
 
 /// A query that is written out, or made by `EXECUTE`.

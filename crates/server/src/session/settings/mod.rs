@@ -95,6 +95,15 @@ impl Others {
         self.custom.get(name).map(String::as_str).or_else(|| is_placeholder().then_some(""))
     }
 
+    fn add_placeholder(&self, name: String) -> SqlResult<()> {
+        let mut all = self.placeholders.lock();
+        if !all.contains(&name) && all.iter().map(String::len).sum::<usize>() + name.len() > CUSTOM_NAME_BYTES_MAX {
+            return Err(too_many_custom_bytes());
+        }
+        all.insert(name);
+        Ok(())
+    }
+
     fn custom_bytes(&self) -> usize {
         self.custom.iter().map(|(name, value)| name.len() + value.len()).sum()
     }
@@ -294,17 +303,10 @@ impl Settings {
         let checked = value.map(|value| custom_value(&name, value)).transpose()?;
         let value = checked.as_deref().or(at_login.custom.get(&name).map(String::as_str)).unwrap_or_default();
         let settings = self.with_others(|others| drop(others.custom.insert(name.clone(), value.to_owned())));
-        let mut placeholders = self.0.others.placeholders.lock();
-        let has_room = placeholders.contains(&name)
-            || placeholders.iter().map(String::len).sum::<usize>() + name.len() <= CUSTOM_NAME_BYTES_MAX;
-        if !has_room || settings.0.others.custom_bytes() > at_login.custom_bytes() + CUSTOM_BYTES_MAX {
-            let message = format!(
-                "a session's own settings may take {CUSTOM_BYTES_MAX} bytes, and their names {CUSTOM_NAME_BYTES_MAX}"
-            );
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        if settings.0.others.custom_bytes() > at_login.custom_bytes() + CUSTOM_BYTES_MAX {
+            return Err(too_many_custom_bytes());
         }
-        placeholders.insert(name);
-        Ok(settings)
+        self.0.others.add_placeholder(name).map(|()| settings)
     }
 
     fn with_others(&self, change: impl FnOnce(&mut Others)) -> Settings {
@@ -482,11 +484,21 @@ impl SettingValues for Values {
         roles.is_some_and(|roles| roles.server_may_set(&name.to_ascii_lowercase()))
     }
 
+    fn note_set(&self, name: &str) -> SqlResult<()> {
+        self.others.add_placeholder(name.to_ascii_lowercase())
+    }
+
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
         let settings = Settings(Arc::new(self.clone())).with(name, value)?;
         // A default of the source's that is not known here has no value but the one that mends it.
         Ok(settings.check_exists(name).map_or(value.unwrap_or_default(), |()| settings.get(name)).to_owned())
     }
+}
+
+fn too_many_custom_bytes() -> SqlError {
+    let message =
+        format!("a session's own settings may take {CUSTOM_BYTES_MAX} bytes, and their names {CUSTOM_NAME_BYTES_MAX}");
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
 }
 
 fn is_followed(name: &str) -> bool {

@@ -15,7 +15,7 @@ use crate::plan::tree::{Condition, Slot, Subquery, Usage};
 use crate::plan::walk::{conjuncts, each_part, renumber_sets};
 use crate::plan::{refuse, simplified_exists};
 use crate::routines::{Caller, RoutineUse};
-use crate::scalar::{Binder, Expr, Purpose, SetSource, Typed, comparison_type};
+use crate::scalar::{Asked, Binder, Expr, Purpose, SetSource, Typed, comparison_type};
 
 /// How deep a subquery or an aggregate may lie. Binding recurses, and the scalar binder counts
 /// only the nodes of one expression.
@@ -34,7 +34,14 @@ impl<'a> QueryBinder<'a> {
         let mut scalar = self.scalar_binder();
         scalar.parameters.clone_from(&self.parameters);
         scalar.column_types.clone_from(&self.enums);
-        scalar.resolver = Some(Box::new(|node, depth, parameters| {
+        scalar.resolver = Some(Box::new(|asked, depth, parameters| {
+            let node = match asked {
+                Asked::Node(node) => node,
+                Asked::Row(alias, shape) => {
+                    *shape = self.row_shape(alias);
+                    return Ok(None);
+                }
+            };
             swap(parameters, &mut self.parameters);
             let resolved = self.resolve(node, depth);
             swap(parameters, &mut self.parameters);

@@ -1,6 +1,6 @@
 //! The names that FROM gives to tables and columns, and what an expression means by one.
 
-use freshet_types::{SqlError, SqlResult};
+use freshet_types::{SqlError, SqlResult, TableName};
 use sqlparser::ast;
 
 use super::QueryBinder;
@@ -10,7 +10,7 @@ use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::tree::Slot;
 use crate::routines::is_variable;
-use crate::scalar::{Typed, identifier};
+use crate::scalar::{RowShape, Typed, identifier};
 
 /// What one SELECT has in FROM so far.
 #[derive(Default)]
@@ -37,6 +37,8 @@ pub(super) struct Relation {
     /// Whether its whole row is just its columns. That of a function is not, and that of the
     /// optional side of an outer join may be NULL.
     pub has_plain_row: bool,
+    /// The table or view that it is, unless an alias renames its columns.
+    pub row_type: Option<TableName<'static>>,
 }
 
 #[derive(Clone)]
@@ -140,6 +142,19 @@ impl QueryBinder<'_> {
         // The query engine decides whether a function could rest on the columns that it lacks.
         let may_be_partial = self.context.frame.depth > 0 && self.lacks_a_column();
         refuse(&[(items.is_empty() || may_be_partial, "this star here")]).map(|()| items)
+    }
+
+    /// What the whole row that goes by `alias` is, if it is a table's or a view's. Any other is left to the query engine.
+    pub(super) fn row_shape(&self, alias: &ast::Ident) -> Option<RowShape> {
+        let table = Reference::of_path(std::slice::from_ref(alias)).ok()?;
+        let (names, at) =
+            self.levels.iter().rev().find_map(|level| Some((&level.names, level.names.relation(&table)?)))?;
+        Some(RowShape {
+            type_name: Some(names.relations[at].row_type.clone()?),
+            columns: names.columns_of(Some(at)).map(|column| column.item.name.clone()).collect(),
+            is_stored: true,
+            may_be_missing: !names.relations[at].has_plain_row,
+        })
     }
 
     /// The columns of a table's whole row.

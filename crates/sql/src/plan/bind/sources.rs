@@ -19,6 +19,7 @@ use crate::plan::reads::{Meaning, TableRead};
 use crate::plan::refuse;
 use crate::plan::simple_query::Named;
 use crate::plan::tree::{Admits, Joined, Query, Slot, Source};
+use crate::routines::Origin;
 use crate::scalar::{Expr, TableFunction, Typed, identifier, name_in_schema, set_columns};
 use crate::system::parse_view;
 
@@ -147,8 +148,11 @@ impl QueryBinder<'_> {
     }
 
     fn computed(&mut self, sql: &str, ty: Type) -> SqlResult<Expr> {
-        let value = self.expr(&parse_generated(sql, &self.context.locale)?)?;
-        self.convert(|scalar| scalar.coerce(value, ty, Coercion::Explicit))
+        let (expr, outer) =
+            (parse_generated(sql, &self.context.locale)?, self.within.replace(Origin::plain_definition()));
+        let value = self.expr(&expr);
+        self.within = outer;
+        self.convert(|scalar| scalar.coerce(value?, ty, Coercion::Explicit))
     }
 
     /// A descendant that has none itself.
@@ -268,6 +272,7 @@ impl QueryBinder<'_> {
         let mut joined = self.joined(source, &mut items)?;
         if let Some(alias) = alias {
             rename(&mut items, alias)?;
+            relation.row_type.take_if(|_| !alias.columns.is_empty());
             (relation.schema, relation.name) = (None, identifier(&alias.name).into_owned());
         }
         let is_named = !relation.name.is_empty();
@@ -297,7 +302,8 @@ impl QueryBinder<'_> {
 }
 
 fn relation(schema: Option<&str>, name: &str) -> Relation {
-    Relation { schema: schema.map(str::to_owned), name: name.to_owned(), has_plain_row: true }
+    let row_type = schema.map(|schema| TableName::new(schema.to_owned(), name.to_owned()));
+    Relation { schema: schema.map(str::to_owned), name: name.to_owned(), has_plain_row: true, row_type }
 }
 
 /// A column's name and type. It has no value until it is [given a slot](QueryBinder::joined).

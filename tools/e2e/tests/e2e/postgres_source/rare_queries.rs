@@ -994,10 +994,7 @@ async fn a_function_of_one_tables_row_takes_no_row_of_another() {
         async |url: &str| wait_for("an answer", async || ask(url, &["SELECT badge(guests) FROM guests"]).await).await;
     assert!(answer(&trio.postgres.url()).await.is_err());
     let ours = answer(&trio.replica.url()).await;
-    expect_failure("function-takes-the-row-of-another-table", Shows::Saying("staff: Ann"), async {
-        assert!(ours.is_err(), "{ours:?}")
-    })
-    .await;
+    assert!(ours.is_err(), "{ours:?}");
 }
 
 #[tokio::test]

@@ -146,3 +146,21 @@ async fn a_lone_word_after_return_is_a_variable_and_a_keyword_in_an_expression_n
     calls.push("SELECT * FROM every_user()".into());
     assert_alike(&schema, &Vec::from_iter(calls.iter().map(String::as_str)), &[]).await;
 }
+
+#[tokio::test]
+async fn a_variable_follows_its_domain_in_commit_order() {
+    let schema =
+        format!("CREATE DOMAIN amount AS numeric(8, 2); {}", function("held", "it amount := given", "RETURN it"));
+    let trio = Trio::start(&schema).await;
+    let login = Login { trio: &trio, user: "freshet" };
+    for change in [
+        "SELECT",
+        "ALTER DOMAIN amount ADD CONSTRAINT positive CHECK (VALUE > 0)",
+        "ALTER DOMAIN amount DROP CONSTRAINT positive",
+        "DROP DOMAIN amount; CREATE DOMAIN amount AS numeric(8, 1)",
+        "ALTER DOMAIN amount ADD CHECK (VALUE > 0)",
+    ] {
+        trio.run(change).await;
+        login.assert_alike(&["SELECT held('-1.25')"], &[]).await;
+    }
+}

@@ -2,6 +2,7 @@
 
 mod bound_names;
 mod bounds;
+mod captured_names;
 mod declared_types;
 mod effects;
 mod everyday_forms;
@@ -12,6 +13,7 @@ mod kept_plans;
 mod needless_calls;
 mod settings;
 mod snapshots;
+mod whole_rows;
 
 use crate::harness::wait_for;
 use crate::postgres_source::Trio;

@@ -48,3 +48,23 @@ async fn a_threshold_of_trigrams_has_its_default_and_its_bounds() {
     .map(|script| format!("SELECT 'a' % 'b';; {script}"));
     Login { trio: &trio, user: "freshet" }.assert_alike(&scripts.each_ref().map(String::as_str), &[]).await;
 }
+
+#[tokio::test]
+async fn a_setting_that_a_function_has_set_is_empty_and_not_missing() {
+    let trio =
+        Trio::start("CREATE FUNCTION one() RETURNS int SET app.tenant = 'acme' LANGUAGE sql AS 'SELECT 1'").await;
+    let scripts = [
+        "SELECT one();; SELECT current_setting('app.tenant', true) IS NULL",
+        "SET session.user_id = 7;; SET local.a = 1;; SET schema.a = 1;; SET transaction.a = 1;; SHOW session.user_id",
+    ];
+    Login { trio: &trio, user: "freshet" }.assert_alike(&scripts, &[]).await;
+}
+
+#[tokio::test]
+async fn an_expression_with_a_subquery_counts_as_a_query() {
+    let function = "CREATE FUNCTION counted() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; m int; BEGIN
+        PERFORM generate_series(1, 3); n := 1; GET DIAGNOSTICS m = ROW_COUNT;
+        n := (SELECT 7); GET DIAGNOSTICS n = ROW_COUNT; RETURN m * 10 + n; END$$";
+    let trio = Trio::start(function).await;
+    Login { trio: &trio, user: "freshet" }.assert_alike(&["SELECT counted()"], &[]).await;
+}
