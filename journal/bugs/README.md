@@ -206,6 +206,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
 - Fixed: [A replica that a restarted decoder could not serve warned of lost commits](false-warning-of-lost-commits.md)
 - Fixed: [Comparing a date past the year 294276 with a timestamp was `22008`](far-date-cannot-be-compared-with-a-timestamp.md)
+- Fixed: [A row variable's name was taken for a label or a table](field-of-a-parameter-is-taken-for-another-parameter.md)
 - Fixed: [Finding no row violated a `NOT NULL` domain](finding-no-row-violates-a-not-null-domain.md)
 - Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](followed-row-fails-under-read-committed.md)
 - Fixed: [A following voter passed a position that a restore had lost](follower-passes-a-position-that-a-restore-lost.md)
@@ -221,7 +222,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function ignored `plpgsql.extra_errors`](function-ignores-its-extra-errors.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](function-is-told-a-position-beyond-its-snapshot.md)
-- **Open:** [A function of one table's row takes the row of another table with the same columns](function-takes-the-row-of-another-table.md)
+- Fixed: [A function of one table's row took the row of another table with the same columns](function-takes-the-row-of-another-table.md)
 - Fixed: [A call of one argument is refused if a type in any schema has its function's name](function-with-a-types-name-is-refused.md)
 - Fixed: [Text made from a function's `"char"` had the collation `C`](functions-char-gives-its-text-the-c-collation.md)
 - Fixed: [A generated column was computed without its writer's settings](generated-column-depends-on-writers-settings.md)
@@ -293,6 +294,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A new sequence "did not exist" for a moment](new-sequence-does-not-exist.md)
 - Fixed: [With `max_source_silence = 0`, a wait could pass too soon after a restore](no-bound-on-silence-skips-the-proof-of-a-wait.md)
+- Fixed: [A NULL among a function's rows became a row of NULLs](null-row-of-a-set-becomes-a-row-of-nulls.md)
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](oid-outgrows-32-bits.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](old-decoder-leaves-lost-commits-shown.md)
 - Fixed: [`ON CONFLICT` straight after a select list was a syntax error](on-conflict-after-a-select-list.md)
@@ -306,6 +308,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A condition on a numeric key failed before its guard in `HAVING`](outer-condition-runs-before-havings-guard.md)
 - Fixed: [An outer `LIMIT` ended every session](outer-limit-ends-every-session.md)
 - Fixed: [An outer table's `*` in a subquery is `42P01`](outer-tables-star-is-called-missing.md)
+- Fixed: [A user's aggregate took distinct values before their conversion](own-aggregate-takes-distinct-values-before-their-conversion.md)
 - Fixed: [A row variable ignored its type's own cast](own-cast-is-ignored-for-a-row-variable.md)
 - Fixed: [A literal default was read again by each session that inserts](own-defaults-are-read-again.md)
 - Fixed: [With `pg_catalog` late in the search path, a built-in configuration of text search stood in for the source's own](own-text-search-configuration-hides-no-built-in-one.md)
@@ -369,6 +372,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
 - **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
 - **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
+- Fixed: [A cast to a row kept what its fields cut](row-cast-in-a-function-keeps-what-its-fields-cut.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](row-removed-by-pg-surgery-after-a-rewrite-stays.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in a savepoint of the job that loaded it](row-removed-by-pg-surgery-in-a-savepoint-stays.md)
@@ -376,6 +380,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row could take a long value of another table](row-takes-the-long-value-of-another-table.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
+- Fixed: [A row with no key reached a function as NULL](row-without-a-key-reaches-a-function-as-null.md)
 - Fixed: [Rows that `CLUSTER` drops through a broken index stayed on replicas](rows-that-cluster-drops-stay-on-replicas.md)
 - Fixed: [Rows that `CLUSTER` loses stay in a table with no key, if its index is dropped at once](rows-that-cluster-loses-stay-if-its-index-is-dropped.md)
 - Fixed: [Rows that PostgreSQL's `CLUSTER` loses stayed on replicas](rows-that-cluster-loses-stay-on-replicas.md)
@@ -466,6 +471,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](upgrade-turns-a-view-to-a-new-system-table.md)
 - Fixed: [A `USING` column of intervals did not count as its left table's column](using-column-of-intervals-is-not-its-left-column.md)
 - Fixed: [A variable's domain is looked up again after `SET ROLE`](variable-changes-its-domain-at-set-role.md)
+- Fixed: [A function's variable followed its domain seconds late](variable-follows-its-domain-seconds-late.md)
 - Fixed: [A variable ignored its domain's constraints](variable-ignores-its-domains-constraints.md)
 - Fixed: [A variable kept its domain's old constraints](variable-keeps-a-domains-old-constraints.md)
 - Fixed: [A variable lost its type's collation](variable-loses-its-types-collation.md)
@@ -476,6 +482,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`verify` said that a replica agreed, having read another node](verify-compares-another-node.md)
 - Fixed: [`verify` condemned sound replicas once the table that a `regclass` names was renamed](verify-condemns-a-sound-replica.md)
 - Fixed: [A view kept the text that it had while two names were swapped](view-keeps-the-text-of-a-passing-name.md)
+- Fixed: [The JSON of a function's row kept a renamed column's old name](view-of-a-function-keeps-a-renamed-columns-old-name.md)
 - Fixed: [A view read the wrong column just after a migration](view-reads-the-wrong-column.md)
 - Fixed: [A view renamed the keys of its JSON](view-renames-the-keys-of-its-json.md)
 - Fixed: [A view's function in `FROM` failed for rows that a report filters out](view-runs-its-lateral-for-rows-that-are-filtered-out.md)
@@ -534,7 +541,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`EXPLAIN` showed the result of a closed function](explain-shows-a-closed-functions-result.md)
 - Fixed: [A row that was never fetched set the tenant](fetchval-sets-the-tenant-of-a-row-it-never-got.md)
 - Fixed: [A kept call had a table's old columns](function-keeps-a-columns-old-type.md)
+- Fixed: [A user's function named `coalesce` took the place of the keyword](function-named-coalesce-runs-with-a-definers-rights.md)
 - Fixed: [A policy's function took another column for an excluded one, and showed hidden rows](function-takes-another-column-for-an-excluded-one.md)
+- Fixed: [A generated column called a function of its reader's](generated-column-calls-the-readers-own-function.md)
 - Fixed: [A guard beside a volatile call was never called](guard-beside-a-volatile-function-is-never-called.md)
 - Fixed: [A materialized query's guard was dropped unless it made the call itself](guard-in-a-materialized-query-is-still-dropped.md)
 - Fixed: [A guard was not called in an unread column of `VALUES`, a limited union or a materialized window](guard-in-values-or-a-limited-union-is-not-called.md)
@@ -542,6 +551,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [pg_has_role stayed true in an open transaction](has-role-stays-true-in-an-open-transaction.md)
 - Fixed: [A held cursor missed the last SET before its commit](held-cursor-misses-the-last-set-before-its-commit.md)
 - Fixed: [The hint for a user with no role dropped that user's limits](hint-for-a-locked-out-user-opens-every-table.md)
+- Fixed: [The binder's helpers could be called by their quoted names](internal-function-is-called-by-its-quoted-name.md)
 - Closed: [A job that enables row security sends its rows to the spools](job-that-enables-row-security-spools-its-rows.md)
 - Fixed: [A job that adds a protected row type to a composite type sends its values to the spools](job-that-widens-a-composite-spools-private-rows.md)
 - Fixed: [A source that was given as keywords lost its `sslmode`](keyword-string-loses-its-sslmode.md)
@@ -600,6 +610,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`set_config` took a row that `LIMIT` dropped](set-config-takes-a-row-that-the-limit-drops.md)
 - Fixed: [`set_config` to NULL kept the last tenant](set-config-to-null-keeps-the-last-tenant.md)
 - Fixed: [After SET ROLE, a tenant saw and ended the pool's other sessions](set-role-still-sees-the-pools-other-queries.md)
+- Fixed: [A setting that a function had set was missing again after the call](setting-of-a-function-is-missing-again-after-the-call.md)
 - Fixed: [The source's password went to an impostor in spite of `channel_binding=require`](source-channel-binding-ignored.md)
 - Fixed: [An ordinary user of the source had code run with the decoder's rights](source-user-runs-code-as-decoder.md)
 - Fixed: [`sslmode=prefer` is accepted, and never tries TLS](sslmode-prefer-never-tries-tls.md)
@@ -770,6 +781,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [One session's prepared statements refuse every login](prepared-statements-lock-out-logins.md)
 - Fixed: [The advised URL ends a COPY that waits for two seconds](printed-url-drops-a-waiting-copy.md)
 - Fixed: [With `quote_all_identifiers = on`, a table with a generated column is never copied](quoted-identifiers-copy-never-ends.md)
+- Fixed: [A code that a function raised was taken for the replica's own](raised-code-is-taken-for-the-replicas-own.md)
 - Fixed: [Beside many answers, readers of a table were refused, or waited for the longest to end](readers-of-long-tables-are-refused.md)
 - Fixed: [A reconnect beside a job of very many savepoints stalls the stream](reconnect-beside-many-savepoints-stalls-the-stream.md)
 - Fixed: [After a schema is renamed, its collations are refused until the next day](renamed-schema-loses-its-collations.md)
@@ -1033,6 +1045,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`source check --queries` passed over a query after a byte-order mark or a line for psql](query-check-passes-a-file-with-a-byte-order-mark.md)
 - Fixed: [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](raise-loses-its-table-and-constraint.md)
 - Fixed: [With `pgoutput`, `pg_restore` had nearly every table excluded](restored-tables-are-taken-for-an-excluded-one.md)
+- Fixed: [`SET session.user_id` was a syntax error](set-of-a-name-that-begins-with-session-is-a-syntax-error.md)
 - Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](set-replica-identity-leaves-a-tsquery-key-aside.md)
 - Fixed: [A transaction that was open across a base backup was told that the store is damaged](snapshot-across-a-base-backup-is-told-of-damage.md)
 - Fixed: [A space after a comma silently disabled the second upstream](space-in-a-list-disables-the-second-upstream.md)
