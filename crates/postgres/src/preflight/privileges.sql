@@ -25,6 +25,9 @@ WITH called (signature) AS (
         'has_database_privilege(', 'has_schema_privilege(', 'has_table_privilege(', 'current_setting(', 'set_config('
     ] || CASE WHEN $READS_WAL THEN ARRAY['pg_copy_physical_replication_slot(', 'pg_create_physical_replication_slot(']
               ELSE ARRAY['pg_stat_get_replication_slot('] END
+      || CASE WHEN NOT $READS_WAL AND EXISTS (SELECT FROM pg_database AS it WHERE datname = current_database()
+                                              AND to_json(it) ->> 'dathasloginevt' = 'true')
+              THEN ARRAY['pg_logical_slot_peek_binary_changes('] END
       || CASE WHEN pg_is_in_recovery() THEN ARRAY['pg_last_xact_replay_timestamp(', 'pg_stat_get_wal_receiver('] END)
 ), read (name) AS (
     SELECT unnest(ARRAY[

@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::catalog::SNAPSHOT;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time, wal};
-use crate::walsender::{Sender, long_defaults};
+use crate::walsender::{Sender, login_caches, long_defaults};
 use crate::{FrontEnd, Interruption, Result, Source, publication};
 pub(crate) use claim::SILENCE_BEFORE_TAKEOVER;
 use leftovers::Leftovers;
@@ -242,6 +242,7 @@ impl<'a> Slot<'a> {
              (proto_version '2', streaming '{streams}', publication_names '{publication}')",
             escape_identifier(&self.source.slot)
         );
+        login_caches::empty(&mut self.connection, self.source).await?;
         if streams {
             long_defaults::load(&mut self.connection, self.source).await?;
         }

@@ -8,6 +8,7 @@
 
 pub(crate) mod gatherer;
 pub(crate) mod host_receipts;
+pub(crate) mod login_caches;
 pub(crate) mod long_defaults;
 mod pacing;
 pub(crate) mod prober;

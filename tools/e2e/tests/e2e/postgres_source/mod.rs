@@ -82,6 +82,7 @@ mod row_security;
 mod rows;
 mod schemas;
 mod sender_crashes;
+mod senders_login;
 mod sequences;
 mod session_defaults;
 mod set_aside;
