@@ -60,7 +60,8 @@ pub async fn authenticate(
         other => protocol_violation(format!("malformed SCRAM message: {other}")),
     };
 
-    client.replies.send(Authentication::SASL(vec![SCRAM_WITH_BINDING.into(), SCRAM.into()]));
+    let mechanisms = identity.can_bind.then_some(SCRAM_WITH_BINDING).into_iter().chain([SCRAM]);
+    client.replies.send(Authentication::SASL(mechanisms.map(Into::into).collect()));
     let choice = answer(client).await?.into_sasl_initial_response().map_err(refusal)?;
     let first = choice.data.unwrap_or_default();
     if choice.auth_method != if first.starts_with(b"p=") { SCRAM_WITH_BINDING } else { SCRAM } {

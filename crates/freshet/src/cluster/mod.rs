@@ -18,7 +18,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use freshet_monitor::overview::Observation;
+use freshet_monitor::overview::{Observation, Overview};
 use freshet_net::status::Role;
 pub use last::{last_started, remember};
 pub use layout::Layout;
@@ -102,6 +102,13 @@ impl Cluster {
                 answered += 1;
                 continue;
             }
+            if observed.group().is_some() && self.is_removed(node) {
+                eprintln!("{} has been removed from the group of voters, and is left stopped.", node.name);
+                stop([node]);
+                self.children.extract_if(.., |(index, _)| *index == answered).for_each(|(_, mut it)| _ = it.wait());
+                answered += 1;
+                continue;
+            }
             if noticed.elapsed() > NOTICE_EVERY {
                 eprintln!("Waiting for {}: {}", node.name, observed.trouble().unwrap_or("not ready"));
                 noticed = Instant::now();
@@ -110,6 +117,13 @@ impl Cluster {
             tokio::time::sleep(POLL).await;
         }
         self.check()
+    }
+
+    /// Whether the leader lists its group without this voter, which would then wait for ever to join.
+    fn is_removed(&self, voter: &LocalNode) -> bool {
+        let overview = Overview { nodes: self.manifest.voters().map(LocalNode::observe).collect() };
+        let group = overview.leader().filter(|leader| leader.is_ready()).and_then(Observation::group);
+        group.is_some_and(|group| group.voters.iter().all(|it| !it.address.is_empty() && it.address != voter.peer))
     }
 
     /// Fails, once for each, if a node that was started here has exited.

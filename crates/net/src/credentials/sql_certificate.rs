@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use openssl::nid::Nid;
+use openssl::x509::X509;
 use parking_lot::Mutex;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use tokio_rustls::TlsAcceptor;
@@ -22,8 +24,10 @@ const SERVER_KEY: &str = "server.key";
 #[derive(Clone)]
 pub struct SqlIdentity {
     pub tls: TlsAcceptor,
-    /// Bound to that certificate, for clients that ask.
+    /// Bound to that certificate for clients that ask, if `can_bind`.
     pub scram: ScramServerAuth,
+    /// Whether logins are offered channel binding.
+    pub can_bind: bool,
 }
 
 /// The texts of a certificate's file and of its key's.
@@ -52,10 +56,27 @@ impl Pair {
         let config = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
         let mut config = without_resumption(config.with_no_client_auth().with_single_cert(chain, key)?);
         config.alpn_protocols = vec![b"postgresql".to_vec()];
-        let mut scram = ScramServerAuth::new();
-        scram.configure_certificate(self.chain.as_bytes())?;
-        Ok(SqlIdentity { tls: Arc::new(config).into(), scram })
+        let (mut scram, can_bind) = (ScramServerAuth::new(), can_bind(&X509::from_pem(self.chain.as_bytes())?)?);
+        if can_bind {
+            scram.configure_certificate(self.chain.as_bytes())?;
+        }
+        Ok(SqlIdentity { tls: Arc::new(config).into(), scram, can_bind })
     }
+}
+
+/// Clients bind a login to the certificate by its signature's own hash (RFC 5929), and libpq does so whenever that is
+/// offered. pgwire's `compute_cert_signature` knows the usual signatures, and takes SHA-256 for all others.
+fn can_bind(certificate: &X509) -> Result<bool> {
+    Ok(match certificate.signature_algorithm().object().nid() {
+        Nid::SHA1WITHRSAENCRYPTION | Nid::SHA256WITHRSAENCRYPTION => true,
+        Nid::SHA384WITHRSAENCRYPTION | Nid::SHA512WITHRSAENCRYPTION => true,
+        Nid::ECDSA_WITH_SHA256 | Nid::ECDSA_WITH_SHA384 | Nid::ECDSA_WITH_SHA512 => true,
+        // The hash is a parameter, which the bindings of OpenSSL show only in print. The signature's comes last.
+        Nid::RSASSAPSS => String::from_utf8_lossy(&certificate.to_text()?)
+            .rsplit_once("Hash Algorithm: ")
+            .is_some_and(|(_, hash)| hash.starts_with("sha256")),
+        _ => false,
+    })
 }
 
 pub(super) struct SqlCertificate {

@@ -232,3 +232,17 @@ fn commands_for_a_stopped_cluster_do_not_reach_another_on_its_ports() {
     assert_mentions(&error_of(&mut up("stopped")), &["is in use"]);
     assert_mentions(&output_of(&mut site.freshet("verify")), &["agrees"]);
 }
+
+#[tokio::test]
+async fn up_leaves_a_removed_voter_stopped() {
+    let (site, flags) = (Site::new(), "--voters 3 --replicas 1 --detach");
+    output_of(&mut site.up(flags));
+    let removed = site.nodes().swap_remove(0);
+    output_of(&mut site.freshet(&format!("voters remove {} --dir c", removed["peer"].as_str().unwrap())));
+    site.down();
+
+    let mut up = site.up(flags).stdout(Stdio::null()).spawn().unwrap();
+    assert!(wait_for("the command to end", async || up.try_wait().unwrap()).await.success());
+    assert!(TcpStream::connect(removed["http"].as_str().unwrap()).is_err());
+    assert_mentions(&site.down(), &[&format!("Stopped {} nodes", site.nodes().len() - 1)]);
+}

@@ -14,8 +14,6 @@ pub enum Shows {
     Saying(&'static str),
     /// As [`Shows::Saying`], for a race: the test also passes if the bug does not show.
     SometimesSaying(&'static str),
-    /// It is a race, so the test never fails.
-    Sometimes,
 }
 
 /// `bug` is its name in docs/known-issues.md, and in `journal/bugs/NAME.md`. With `OPEN_BUGS=fail` the marker does
@@ -25,7 +23,8 @@ pub async fn expect_failure(bug: &str, shows: Shows, promise: impl Future<Output
         return promise.await;
     }
     let outcome = AssertUnwindSafe(promise).catch_unwind().await;
-    if let (Err(panic), Shows::Saying(text) | Shows::SometimesSaying(text)) = (&outcome, shows) {
+    let (Shows::Saying(text) | Shows::SometimesSaying(text)) = shows;
+    if let Err(panic) = &outcome {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         assert!(
             message.is_some_and(|it| it.contains(text)),
@@ -34,7 +33,7 @@ pub async fn expect_failure(bug: &str, shows: Shows, promise: impl Future<Output
     }
     let is_kept = outcome.is_ok();
     assert!(
-        !is_kept || matches!(shows, Shows::Sometimes | Shows::SometimesSaying(_)),
+        !is_kept || matches!(shows, Shows::SometimesSaying(_)),
         "{bug} did not show. If it is mended, take this marker off, and the bug out of docs/known-issues.md"
     );
 }

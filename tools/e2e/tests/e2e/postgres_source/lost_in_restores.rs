@@ -342,8 +342,12 @@ async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.resume();
     trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
-    expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::SometimesSaying("E57P03"), assert_goes_on_answering(&trio))
-        .await;
+    expect_failure(
+        "failover-that-leaves-no-proof-stops-replicas",
+        Shows::SometimesSaying("E57P03"),
+        assert_goes_on_answering(&trio),
+    )
+    .await;
 }
 
 /// The decoder sees nothing of the standby before it is the primary, nor of the old primary after that.
@@ -370,8 +374,12 @@ async fn nor_does_a_switchover_behind_one_address_that_moves() {
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     address.move_to(&trio.postgres.address);
     trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
-    expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::SometimesSaying("E57P03"), assert_goes_on_answering(&trio))
-        .await;
+    expect_failure(
+        "failover-that-leaves-no-proof-stops-replicas",
+        Shows::SometimesSaying("E57P03"),
+        assert_goes_on_answering(&trio),
+    )
+    .await;
 }
 
 /// All that `server` has so far. It is the source, or a standby of that.
@@ -399,8 +407,12 @@ async fn nor_does_one_while_the_decoder_is_down() {
     drop_slots(&trio.postgres).await;
     recycle_wal(&trio).await;
     let _job = begin_a_copy_behind_a_job(&mut trio).await;
-    expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::SometimesSaying("E57P03"), assert_goes_on_answering(&trio))
-        .await;
+    expect_failure(
+        "failover-that-leaves-no-proof-stops-replicas",
+        Shows::SometimesSaying("E57P03"),
+        assert_goes_on_answering(&trio),
+    )
+    .await;
 }
 
 #[tokio::test]
