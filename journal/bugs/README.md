@@ -30,6 +30,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A damaged voter that had led alone replaced its files with those of a removed voter](damaged-lone-voter-copies-a-removed-one.md)
 - Fixed: [The decoder dropped another subscriber's slot, and that subscriber skipped commits](decoder-drops-a-subscribers-slot.md)
 - Fixed: [The decoder rewrote its user's publication, and another subscriber lost commits](decoder-rewrites-the-users-publication.md)
+- Fixed: [A decoder with an old catalog file lost every later row of a table](decoder-with-an-old-catalog-file-loses-rows.md)
 - Fixed: [If the slot's WAL had been deleted, or the sender failed on a row, the decoder reconnected for ever](deleted-wal-stops-the-decoder-for-good.md)
 - Fixed: [After its disk had once been full, a replica kept no last copy of a halted table](disk-that-was-once-full-drops-every-last-copy.md)
 - Fixed: [A new primary that was far away was never chosen while the old one answered](distant-new-primary-is-never-chosen.md)
@@ -47,6 +48,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`pg_dump` under another application name skipped unlogged rows, and succeeded](dump-under-another-name-skips-unlogged-rows.md)
 - Fixed: [Rows were lost if repeated keys were deleted after their index was switched on again](duplicates-removed-after-a-failed-reindex-lose-rows.md)
 - Fixed: [Behind an emptied decoder, a lone voter on an old disk acknowledged writes though a replica was ahead](emptied-decoder-hides-an-old-disk.md)
+- Fixed: [With `pgoutput` on 19, a table lost the rows that it got as a partition of an excepted one](excepted-parent-hides-a-tables-rows.md)
 - Fixed: [After a switchover and back, commits never arrived, or our sender crashed the source](failback-loses-commits-made-meanwhile.md)
 - Fixed: [Updates that took turns by `FOR UPDATE` on a parent row were lost](for-update-misses-last-holder.md)
 - Fixed: [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](held-copy-loses-a-replaced-table.md)
@@ -63,14 +65,17 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After a replica restarted amid a migration, its kept copy could not read the altered table](kept-copy-refuses-an-altered-table-after-a-restart.md)
 - Fixed: [Rows were lost if the composite type of their key lost the field that told them apart](key-whose-type-loses-a-field-loses-rows.md)
 - Fixed: [Keys that print alike lost rows](keys-that-print-alike-lose-rows.md)
+- Fixed: [With `pgoutput`, a table that was unlogged, excepted or filtered for a load lost those rows](listing-that-came-and-went-hides-a-load.md)
 - Fixed: [A load with its index switched off lost rows](load-with-its-index-switched-off-loses-rows.md)
 - Fixed: [A voter without `--voters` forked its group, on a disk from when it was alone or on an empty one with `--init`](lone-era-disk-forks-the-group.md)
 - Fixed: [A lone voter took a damaged or missing end of its WAL for a torn write](lone-voter-drops-a-damaged-tail.md)
 - Fixed: [A lone voter on an old disk took writes though its decoders were ahead](lone-voter-on-an-old-disk-answers.md)
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](malformed-copy-input-is-loaded.md)
+- Fixed: [With `pgoutput` before 15.15, 16.11 and 17.7, rows that `MERGE` deleted could stay](merge-deletes-rows-that-have-no-identity.md)
 - Fixed: [Behind an address that moved, the decoder stayed with the old primary, and mixed the two servers](moved-address-leaves-decoder-on-old-primary.md)
 - Fixed: [A slot that somebody had moved on hid a restore, for good](moved-slot-hides-a-restore.md)
 - Fixed: [A slot that was moved by hand could hide a restore, where there was neither a landmark nor WAL to read](moved-slot-hides-a-restore-with-no-wal-to-read.md)
+- Fixed: [With `pgoutput`, after a restart beside a job and a migration, later rows lacked a field](new-sender-misses-half-a-migration.md)
 - Fixed: [One old disk forked three voters, though every `--voters` was right](old-disk-with-the-right-list-leads-alone.md)
 - **Open:** [Removed voters that no other node reaches elect a second leader](old-members-elect-a-second-leader.md)
 - Fixed: [Behind older minor versions of PostgreSQL, a table's rows never arrived or were garbled](old-minor-loses-a-new-tables-rows.md)
@@ -78,10 +83,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An old voter that was added to a restored group mixed the two histories](old-voter-keeps-a-lost-commit.md)
 - Fixed: [An outdated store was removed although its successor lacked a table](outdated-store-goes-while-its-table-does-not-stream.md)
 - Fixed: [An outdated store was deleted with the last copy of lost commits](outdated-store-is-deleted-with-the-lost-commits.md)
+- Fixed: [With `pgoutput`, a partition that became published through an ancestor lost its changes](partition-is-published-with-no-word-to-the-sender.md)
 - **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive if it is installed and dropped between two readings](pgoutput-misses-changes-by-pg-surgery.md)
 - Fixed: [A portal took its snapshot at its first Execute, and so showed its transaction's later writes](portal-takes-its-snapshot-late.md)
 - Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](prepared-savepoint-older-than-the-slot-is-lost.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](promotion-during-a-copy-loses-a-prepared-job.md)
+- Fixed: [With `pgoutput`, a purge beside `DROP INDEX CONCURRENTLY` of the replica identity left its rows](purge-beside-a-dropped-identity-leaves-its-rows.md)
 - Fixed: [Rows were lost if an index is rebuilt while `indisunique` is cleared](reindex-while-not-unique-loses-rows.md)
 - Fixed: [Rows were lost if one transaction truncated or altered a table, and loaded repeated keys with its index switched off by hand](reload-with-its-index-switched-off-loses-rows.md)
 - Fixed: [A reloaded table was empty after a restart of the decoder](reloaded-table-is-empty-after-a-restart.md)
@@ -91,8 +98,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restart of the decoder after a restore lost a part of a new commit](restart-after-a-restore-loses-a-new-commit.md)
 - Fixed: [After a restore that went far back, no copy of the lost commits was kept](restore-far-back-keeps-no-copy.md)
 - Fixed: [After a restore from a dump, replicas showed the lost commits and nobody could save them](restore-from-a-dump-leaves-nothing-to-salvage.md)
+- Fixed: [A restore of a replica without its checkpoint dropped commits in silence](restore-of-a-replica-without-its-checkpoint-drops-commits.md)
 - Fixed: [Commits were skipped on a standby whose WAL a restored primary had overwritten](restored-primary-overwrites-its-standbys-wal.md)
 - Fixed: [A crash while a transaction with 16,384 or more cuts was being retired could lose a row](retirement-cut-in-two.md)
+- Fixed: [With `pgoutput`, a job that rolled back a savepoint beside a migration lost rows or values](rolled-back-savepoint-loses-a-jobs-later-rows.md)
+- Fixed: [With `pgoutput`, a job that added a column lost its values if another table held its row type](row-type-makes-the-sender-forget-a-new-column.md)
+- Fixed: [With `pgoutput`, a savepoint that called `pg_switch_wal()` lost most of its rows](savepoint-is-streamed-as-a-transaction.md)
 - Fixed: [A savepoint that had just begun was taken for aborted](savepoint-that-just-begins-is-taken-for-aborted.md)
 - Fixed: [Rows were lost if a unique index that one transaction had switched off by hand later became the key](second-index-that-was-off-becomes-the-key.md)
 - Fixed: [A second kept copy could have older commits than the first, or no readable table](second-kept-copy-is-useless.md)
@@ -100,6 +111,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A slot that was moved to between the lost commit and the next landmark hid a restore, for good](slot-moved-a-little-hides-a-restore.md)
 - Fixed: [`source remove` dropped another subscriber's slot](source-remove-drops-a-subscribers-slot.md)
 - Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](standbys-landmark-hides-a-restore.md)
+- Fixed: [A replica deleted a store that it could not open](store-that-cannot-be-read-is-deleted-as-damaged.md)
 - Fixed: [Rows were lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
 - Fixed: [A table that was made in single-user mode never changed](table-made-in-single-user-mode-never-changes.md)
 - Fixed: [A change of the catalog while the slot was being made lost a table's later rows](table-published-while-the-slot-is-made-loses-commits.md)
@@ -113,6 +125,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Rows were lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](upkeep-of-an-index-is-taken-for-a-reindex.md)
 - Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](vacuum-full-makes-an-unsound-index-a-key.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](verify-destroys-a-table-on-the-source.md)
+- Fixed: [A voter with an old control file led alone, beside its group](voter-with-an-old-control-file-leads-alone.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](voters-on-old-disks-lead-until-a-follower-calls.md)
 - Fixed: [Voters that were all put back to one snapshot took writes, though their followers were ahead](voters-on-one-snapshot-take-writes.md)
 - Fixed: [With `--read wal`, commits were skipped after a restore of the source, or the decoder was stuck](wal-restored-source-skips-commits.md)
@@ -122,6 +135,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [The built-in primary freed an advisory lock before its holder's commit showed](advisory-lock-is-freed-before-its-holders-commit-shows.md)
 - Fixed: [An aggregate needed the caller's rights to its steps](aggregate-needs-the-callers-rights-to-its-steps.md)
 - Fixed: [An altered built-in configuration of text search was ignored](altered-text-search-is-ignored.md)
 - Fixed: [`= ANY (ARRAY[…])` and `LIKE` found other rows of `citext` and `char`](any-of-an-array-is-taken-for-in.md)
@@ -175,6 +189,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`verify` said "agrees" having compared nothing](documented-verify-passes-unread-tables.md)
 - Fixed: [A domain's parameter called its base type's overload](domain-parameter-calls-its-base-types-overload.md)
 - Fixed: [A domain's new constraint reached functions late](domains-constraint-reaches-functions-late.md)
+- Fixed: [A restart of the decoder forgot that the sequences were in doubt](doubt-about-sequences-ends-with-the-decoder.md)
 - Fixed: [In a block with a handler, a query is refused for an error in a branch that the source drops](dropped-branch-beside-a-handler-is-refused.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](dropped-column-read-from-cache.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
@@ -194,6 +209,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [Replicas show commits that a failover loses, if the promoted standby had stopped or was five seconds behind](failover-loses-commits-that-replicas-showed.md)
 - Fixed: [A replica that a restarted decoder could not serve warned of lost commits](false-warning-of-lost-commits.md)
 - Fixed: [Comparing a date past the year 294276 with a timestamp was `22008`](far-date-cannot-be-compared-with-a-timestamp.md)
+- Fixed: [A row variable's name was taken for a label or a table](field-of-a-parameter-is-taken-for-another-parameter.md)
 - Fixed: [Finding no row violated a `NOT NULL` domain](finding-no-row-violates-a-not-null-domain.md)
 - Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](followed-row-fails-under-read-committed.md)
 - Fixed: [A following voter passed a position that a restore had lost](follower-passes-a-position-that-a-restore-lost.md)
@@ -209,7 +225,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function ignored `plpgsql.extra_errors`](function-ignores-its-extra-errors.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](function-is-told-a-position-beyond-its-snapshot.md)
-- **Open:** [A function of one table's row takes the row of another table with the same columns](function-takes-the-row-of-another-table.md)
+- Fixed: [A function of one table's row took the row of another table with the same columns](function-takes-the-row-of-another-table.md)
 - Fixed: [A call of one argument is refused if a type in any schema has its function's name](function-with-a-types-name-is-refused.md)
 - Fixed: [Text made from a function's `"char"` had the collation `C`](functions-char-gives-its-text-the-c-collation.md)
 - Fixed: [A generated column was computed without its writer's settings](generated-column-depends-on-writers-settings.md)
@@ -263,6 +279,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A lone `OUT` parameter of a row type was its first field](lone-out-parameter-of-a-row-type-is-its-first-field.md)
 - Fixed: [A long chain of correlated subqueries was refused](long-chains-of-subqueries-are-refused.md)
 - Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](long-names-ignore-the-encoding.md)
+- Fixed: [A long value that was written to `information_schema` could go to another table's row](long-value-of-the-information-schema-goes-to-another-row.md)
 - Fixed: [Replicas showed lost commits for 30 s more if the active decoder was lost with the primary](lossy-failover-with-a-decoder-lost-shows-lost-commits.md)
 - Fixed: [Behind a standby, replicas show without end the commits that its restored primary has lost](lost-commits-show-without-end-behind-a-standby.md)
 - Fixed: [A kept call ran a body that a restore had lost](lost-function-still-runs-after-a-restore.md)
@@ -280,6 +297,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A new sequence "did not exist" for a moment](new-sequence-does-not-exist.md)
 - Fixed: [With `max_source_silence = 0`, a wait could pass too soon after a restore](no-bound-on-silence-skips-the-proof-of-a-wait.md)
+- Fixed: [A NULL among a function's rows became a row of NULLs](null-row-of-a-set-becomes-a-row-of-nulls.md)
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](oid-outgrows-32-bits.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](old-decoder-leaves-lost-commits-shown.md)
 - Fixed: [`ON CONFLICT` straight after a select list was a syntax error](on-conflict-after-a-select-list.md)
@@ -293,6 +311,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A condition on a numeric key failed before its guard in `HAVING`](outer-condition-runs-before-havings-guard.md)
 - Fixed: [An outer `LIMIT` ended every session](outer-limit-ends-every-session.md)
 - Fixed: [An outer table's `*` in a subquery is `42P01`](outer-tables-star-is-called-missing.md)
+- Fixed: [A user's aggregate took distinct values before their conversion](own-aggregate-takes-distinct-values-before-their-conversion.md)
 - Fixed: [A row variable ignored its type's own cast](own-cast-is-ignored-for-a-row-variable.md)
 - Fixed: [A literal default was read again by each session that inserts](own-defaults-are-read-again.md)
 - Fixed: [With `pg_catalog` late in the search path, a built-in configuration of text search stood in for the source's own](own-text-search-configuration-hides-no-built-in-one.md)
@@ -356,6 +375,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
 - **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
 - **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
+- Fixed: [A cast to a row kept what its fields cut](row-cast-in-a-function-keeps-what-its-fields-cut.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](row-removed-by-pg-surgery-after-a-rewrite-stays.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in a savepoint of the job that loaded it](row-removed-by-pg-surgery-in-a-savepoint-stays.md)
@@ -363,6 +383,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row could take a long value of another table](row-takes-the-long-value-of-another-table.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](row-type-of-unfollowed-table.md)
 - Fixed: [A row with a field of a domain could not be built](row-with-a-domain-field-cannot-be-built.md)
+- Fixed: [A row with no key reached a function as NULL](row-without-a-key-reaches-a-function-as-null.md)
 - Fixed: [Rows that `CLUSTER` drops through a broken index stayed on replicas](rows-that-cluster-drops-stay-on-replicas.md)
 - Fixed: [Rows that `CLUSTER` loses stay in a table with no key, if its index is dropped at once](rows-that-cluster-loses-stay-if-its-index-is-dropped.md)
 - Fixed: [Rows that PostgreSQL's `CLUSTER` loses stayed on replicas](rows-that-cluster-loses-stay-on-replicas.md)
@@ -453,6 +474,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](upgrade-turns-a-view-to-a-new-system-table.md)
 - Fixed: [A `USING` column of intervals did not count as its left table's column](using-column-of-intervals-is-not-its-left-column.md)
 - Fixed: [A variable's domain is looked up again after `SET ROLE`](variable-changes-its-domain-at-set-role.md)
+- Fixed: [A function's variable followed its domain seconds late](variable-follows-its-domain-seconds-late.md)
 - Fixed: [A variable ignored its domain's constraints](variable-ignores-its-domains-constraints.md)
 - Fixed: [A variable kept its domain's old constraints](variable-keeps-a-domains-old-constraints.md)
 - Fixed: [A variable lost its type's collation](variable-loses-its-types-collation.md)
@@ -463,6 +485,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`verify` said that a replica agreed, having read another node](verify-compares-another-node.md)
 - Fixed: [`verify` condemned sound replicas once the table that a `regclass` names was renamed](verify-condemns-a-sound-replica.md)
 - Fixed: [A view kept the text that it had while two names were swapped](view-keeps-the-text-of-a-passing-name.md)
+- Fixed: [The JSON of a function's row kept a renamed column's old name](view-of-a-function-keeps-a-renamed-columns-old-name.md)
 - Fixed: [A view read the wrong column just after a migration](view-reads-the-wrong-column.md)
 - Fixed: [A view renamed the keys of its JSON](view-renames-the-keys-of-its-json.md)
 - Fixed: [A view's function in `FROM` failed for rows that a report filters out](view-runs-its-lateral-for-rows-that-are-filtered-out.md)
@@ -493,9 +516,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 - Fixed: [Without credentials, any user of the machine read every table](any-local-user-reads-every-table.md)
 - Fixed: [A mistake in the `--config` file prints the source's password](bad-config-prints-the-password.md)
+- Fixed: [A bare column with a wrong letter excluded nothing](bare-column-with-a-wrong-letter-excludes-nothing.md)
 - Fixed: [A bare entry of `--exclude-columns` that matched nothing was silent](bare-excluded-column-that-matches-nothing-is-silent.md)
 - Fixed: [Behind the built-in primary, exclusions were accepted and ignored](built-in-primary-ignores-exclusions.md)
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
+- Fixed: [The catalog's checkpoint kept an excluded default whose column number an open transaction had reused](checkpoint-keeps-a-default-whose-column-number-is-reused.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
 - **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
 - Fixed: [The count of reports told a role how many rows a view or a function hides](count-of-reports-tells-of-hidden-rows.md)
@@ -519,7 +544,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`EXPLAIN` showed the result of a closed function](explain-shows-a-closed-functions-result.md)
 - Fixed: [A row that was never fetched set the tenant](fetchval-sets-the-tenant-of-a-row-it-never-got.md)
 - Fixed: [A kept call had a table's old columns](function-keeps-a-columns-old-type.md)
+- Fixed: [A user's function named `coalesce` took the place of the keyword](function-named-coalesce-runs-with-a-definers-rights.md)
 - Fixed: [A policy's function took another column for an excluded one, and showed hidden rows](function-takes-another-column-for-an-excluded-one.md)
+- Fixed: [A generated column called a function of its reader's](generated-column-calls-the-readers-own-function.md)
 - Fixed: [A guard beside a volatile call was never called](guard-beside-a-volatile-function-is-never-called.md)
 - Fixed: [A materialized query's guard was dropped unless it made the call itself](guard-in-a-materialized-query-is-still-dropped.md)
 - Fixed: [A guard was not called in an unread column of `VALUES`, a limited union or a materialized window](guard-in-values-or-a-limited-union-is-not-called.md)
@@ -527,6 +554,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [pg_has_role stayed true in an open transaction](has-role-stays-true-in-an-open-transaction.md)
 - Fixed: [A held cursor missed the last SET before its commit](held-cursor-misses-the-last-set-before-its-commit.md)
 - Fixed: [The hint for a user with no role dropped that user's limits](hint-for-a-locked-out-user-opens-every-table.md)
+- Fixed: [The binder's helpers could be called by their quoted names](internal-function-is-called-by-its-quoted-name.md)
 - Closed: [A job that enables row security sends its rows to the spools](job-that-enables-row-security-spools-its-rows.md)
 - Fixed: [A job that adds a protected row type to a composite type sends its values to the spools](job-that-widens-a-composite-spools-private-rows.md)
 - Fixed: [A source that was given as keywords lost its `sslmode`](keyword-string-loses-its-sslmode.md)
@@ -542,6 +570,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The look at what planning would run misses casts and negators](look-at-planned-code-misses-casts.md)
 - Fixed: [A decoder that lost its disk sent a column that was being kept off](lost-decoder-disk-forgets-a-kept-off-column.md)
 - Fixed: [A mistyped list of columns excluded nothing](mistyped-column-list-excludes-nothing.md)
+- Fixed: [A narrowed copy kept a column whose exclusion arrived before its table's definition](narrowed-copy-keeps-a-column-whose-exclusion-came-first.md)
 - Fixed: [A narrowed copy kept an excluded column after a swap of names](narrowed-copy-keeps-an-excluded-column-after-a-rename.md)
 - Fixed: [A decoder on a new disk sends what was kept off, if no replica tells it in time](new-decoder-disk-with-no-replica-forgets-protections.md)
 - Fixed: [A decoder on a new disk sent an excluded column that had been renamed](new-disk-sends-a-renamed-column.md)
@@ -584,6 +613,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`set_config` took a row that `LIMIT` dropped](set-config-takes-a-row-that-the-limit-drops.md)
 - Fixed: [`set_config` to NULL kept the last tenant](set-config-to-null-keeps-the-last-tenant.md)
 - Fixed: [After SET ROLE, a tenant saw and ended the pool's other sessions](set-role-still-sees-the-pools-other-queries.md)
+- Fixed: [A setting that a function had set was missing again after the call](setting-of-a-function-is-missing-again-after-the-call.md)
 - Fixed: [The source's password went to an impostor in spite of `channel_binding=require`](source-channel-binding-ignored.md)
 - Fixed: [An ordinary user of the source had code run with the decoder's rights](source-user-runs-code-as-decoder.md)
 - Fixed: [`sslmode=prefer` is accepted, and never tries TLS](sslmode-prefer-never-tries-tls.md)
@@ -609,6 +639,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## Harm to the source
 
 - Fixed: [While `pg_class` is locked for minutes, abandoned logins take all the source's connections](abandoned-logins-take-all-the-sources-connections.md)
+- Fixed: [Only a view that was printed alone gave way to a migration](batch-of-views-does-not-give-way.md)
 - **Open:** [The end of a busy table's copy can hold one snapshot for long](busy-tables-copy-holds-one-long-snapshot.md)
 - Fixed: [A decoder on an empty disk that changes to `--read wal` leaves its logical slot behind](change-of-front-end-leaves-our-slot.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](commits-with-an-origin-use-up-transaction-ids.md)
@@ -737,6 +768,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A SELECT from nested views overflowed the stack, and the replica aborted](nested-views-overflow-the-stack.md)
 - Fixed: [Two new fields made an upgraded decoder copy all tables](new-overrides-break-format-8s-patches.md)
 - Fixed: [A leader whose disk is out of inodes halts](no-inodes-halts-the-leader.md)
+- Fixed: [A decoder or replica without a folder of its stream halted at every start](node-without-a-folder-of-its-stream-halts.md)
 - Fixed: [With `standard_conforming_strings = off` on the source, the decoder never connects again](nonstandard-strings-stop-the-decoder.md)
 - Fixed: [A lone decoder's old disk, with a restart of the source or a lost slot, made every replica fill itself again](old-decoder-disk-and-a-restart-wipe-replicas.md)
 - Fixed: [A lone decoder on an old disk, beside an open job, made every replica fill itself again](old-decoder-disk-beside-an-open-job-wipes-replicas.md)
@@ -752,6 +784,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [One session's prepared statements refuse every login](prepared-statements-lock-out-logins.md)
 - Fixed: [The advised URL ends a COPY that waits for two seconds](printed-url-drops-a-waiting-copy.md)
 - Fixed: [With `quote_all_identifiers = on`, a table with a generated column is never copied](quoted-identifiers-copy-never-ends.md)
+- Fixed: [A code that a function raised was taken for the replica's own](raised-code-is-taken-for-the-replicas-own.md)
 - Fixed: [Beside many answers, readers of a table were refused, or waited for the longest to end](readers-of-long-tables-are-refused.md)
 - Fixed: [A reconnect beside a job of very many savepoints stalls the stream](reconnect-beside-many-savepoints-stalls-the-stream.md)
 - Fixed: [After a schema is renamed, its collations are refused until the next day](renamed-schema-loses-its-collations.md)
@@ -836,6 +869,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The decoder held the text of every function at once](decoder-holds-every-functions-text-at-once.md)
 - Fixed: [A decoder with the least budget passed it, as the program had grown](decoder-outgrew-its-least-budget.md)
 - Fixed: [Cleaning up after rows with long keys took a primary over its budget](deleting-rows-with-long-keys-overruns-the-primary.md)
+- Fixed: [A switch of the WAL within a savepoint had all tables copied](dropped-wal-switch-costs-a-copy-of-all.md)
 - Fixed: [Ended transactions gathered for as long as one vacuum took](ended-transactions-gather-during-one-vacuum.md)
 - Fixed: [Large transactions that write many tables take a replica over its budget between two vacuums](ended-transactions-pile-up-between-vacuums.md)
 - Fixed: [With `pgoutput`, migrations that never paused held replicas back until they ended](endless-migrations-hold-replicas-back.md)
@@ -864,6 +898,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [No index was built under a `CREATE COLLATION`](index-under-the-sources-own-collation-is-never-built.md)
 - Fixed: [A resumed job was read from its start if an older one had just ended](job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A job with a savepoint for each long value is not streamed](job-of-savepoints-and-long-values-is-not-streamed.md)
+- Fixed: [A job that the slot had outrun, and that could not resume, cost a copy of all tables](job-that-cannot-resume-costs-a-copy-of-all.md)
 - Fixed: [A job that truncated a table often overran the primary's memory](job-that-truncates-often-overruns-the-primary.md)
 - Fixed: [A job that truncated a table often overran a replica's memory](job-that-truncates-often-overruns-the-replica.md)
 - Fixed: [A job, and every commit after it, waits behind the copy of another table](job-waits-behind-another-tables-copy.md)
@@ -897,6 +932,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Many open jobs with wide rows take the decoder beyond `--memory`](open-jobs-with-wide-rows-exceed-memory.md)
 - Fixed: [Each open snapshot kept its own decoded catalog](open-snapshots-each-keep-a-decoded-catalog.md)
 - Fixed: [The index of an open job's spool grew with the job, outside every budget](open-spools-index-grows-with-its-job.md)
+- Fixed: [Open transactions lost a capped slot, and then no commit showed](open-transactions-lose-a-capped-slot.md)
 - Fixed: [After many concurrent jobs, plain reports take a replica over its budget](overlapping-segments-exceed-replica-memory.md)
 - **Open:** [With `pgoutput`, endless migrations that write rows and are always overtaken hold replicas back](overtaken-migrations-hold-replicas-back.md)
 - Fixed: [A job's spilled row was read and written again for every few kilobytes of its next one](parked-row-is-spilled-again-and-again.md)
@@ -921,6 +957,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](replica-that-catches-up-with-wide-rows-exceeds-memory.md)
 - Fixed: [Reports after many jobs with random keys can take a replica over its least budget](reports-over-many-jobs-can-pass-the-least-budget.md)
 - Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](reports-that-lengthen-rows-exceed-memory.md)
+- Fixed: [A restart dropped the jobs whose bookmarks exceeded one share of the budget](restart-drops-bookmarks-beyond-one-share.md)
 - Fixed: [With text in a key, commits after a restart of the source wait until all its collations and time zones have been read](restart-waits-for-all-collations-and-zones.md)
 - Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](retained-spools-exceed-decoder-memory.md)
 - Fixed: [A row that grows a column at a time takes a replica far beyond its memory](row-grown-by-updates-overruns-replica.md)
@@ -929,6 +966,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](rows-computed-in-whole-batches-exceed-memory.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](set-tablespace-after-a-load-costs-a-copy.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
+- Fixed: [The slot moved to a bookmark that the standby decoder did not have yet](slot-passes-a-bookmark-that-the-standby-lacks.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](slow-standby-makes-commits-wait-for-an-open-job.md)
 - Fixed: [A job that writes many tables, or is slow, makes a replica grow with its small segments](small-segments-of-an-open-job.md)
 - Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](some-sorts-do-not-spill.md)
@@ -938,9 +976,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Loading a table with many optional columns takes a replica over its budget](sparse-columns-exceed-replica-memory.md)
 - Fixed: [After `pg_surgery`, each reconnect cost a copy until the next commit](surgery-costs-a-copy-at-every-reconnect.md)
 - Fixed: [Built-in primary: the definitions of thousands of tables exceeded `--memory`](table-definitions-overrun-the-primarys-memory.md)
+- Fixed: [A table that an open load had written was taken for empty](table-with-an-open-load-is-taken-for-empty.md)
 - Fixed: [Replicas showed nothing new while temporary tables were being made](temporary-tables-stop-replicas.md)
 - Fixed: [Many tenants' functions made every commit late, for good](tenants-functions-make-every-commit-late.md)
 - **Open:** [Two failovers within one file of archived WAL cost a copy of all tables](two-failovers-with-archiving-cost-a-copy.md)
+- Fixed: [Uneven delay shut the bulk lane](uneven-delay-shuts-the-bulk-lane.md)
 - Fixed: [Clients that had stopped reading kept two half-empty buffers each](unread-replies-keep-spare-buffers.md)
 - Fixed: [Unsent pages of the catalog took a small decoder over its budget](unsent-catalog-pages-overrun-a-small-decoder.md)
 - Fixed: [`ANALYZE` or `ALTER INDEX` before `REINDEX CONCURRENTLY` cost a copy while the catalog was polled](upkeep-before-reindex-concurrently-costs-a-copy.md)
@@ -1008,6 +1048,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`source check --queries` passed over a query after a byte-order mark or a line for psql](query-check-passes-a-file-with-a-byte-order-mark.md)
 - Fixed: [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](raise-loses-its-table-and-constraint.md)
 - Fixed: [With `pgoutput`, `pg_restore` had nearly every table excluded](restored-tables-are-taken-for-an-excluded-one.md)
+- Fixed: [`SET session.user_id` was a syntax error](set-of-a-name-that-begins-with-session-is-a-syntax-error.md)
 - Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](set-replica-identity-leaves-a-tsquery-key-aside.md)
 - Fixed: [A transaction that was open across a base backup was told that the store is damaged](snapshot-across-a-base-backup-is-told-of-damage.md)
 - Fixed: [A space after a comma silently disabled the second upstream](space-in-a-list-disables-the-second-upstream.md)

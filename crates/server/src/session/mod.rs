@@ -110,7 +110,7 @@ impl<'a> Session<'a> {
 
     /// Returns when the client leaves, or with the reason why it can be served no more. Either way an
     /// open transaction is rolled back.
-    pub async fn run(mut self) -> SqlResult<()> {
+    pub async fn run(&mut self) -> SqlResult<()> {
         Box::pin(self.run_login_triggers()).await?;
         self.ready();
         // This makes the socket this task's, before any courier can write to it.
@@ -262,7 +262,8 @@ impl<'a> Session<'a> {
 
     async fn fail(&mut self, error: SqlError) -> SqlResult<()> {
         self.record_failure(&error);
-        if error.state == SqlState::CONNECTION_FAILURE {
+        // A function may raise any code.
+        if error.state == SqlState::CONNECTION_FAILURE && !error.is_the_sources() {
             return Err(error);
         }
         self.hold_replies();
