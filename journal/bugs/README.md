@@ -67,6 +67,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Keys that print alike lost rows](keys-that-print-alike-lose-rows.md)
 - Fixed: [With `pgoutput`, a table that was unlogged, excepted or filtered for a load lost those rows](listing-that-came-and-went-hides-a-load.md)
 - Fixed: [A load with its index switched off lost rows](load-with-its-index-switched-off-loses-rows.md)
+- Fixed: [With `pgoutput`, a login trigger made the sender keep a deleted row, or crash the source](login-trigger-fills-the-senders-caches.md)
 - Fixed: [A voter without `--voters` forked its group, on a disk from when it was alone or on an empty one with `--init`](lone-era-disk-forks-the-group.md)
 - Fixed: [A lone voter took a damaged or missing end of its WAL for a torn write](lone-voter-drops-a-damaged-tail.md)
 - Fixed: [A lone voter on an old disk took writes though its decoders were ahead](lone-voter-on-an-old-disk-answers.md)
@@ -709,6 +710,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Over a slow link, `source check` failed on a large catalog](check-fails-over-a-slow-link.md)
 - Fixed: [`source check` passed a pooler that takes a replication connection for an ordinary one](check-passes-a-pooler-without-replication.md)
 - Fixed: [`source check` passed a user who could not call the functions that the decoder needs](check-passes-without-logical-messages.md)
+- Fixed: [`cluster up` waited for ever for a voter that had been removed](cluster-up-waits-for-a-removed-voter.md)
 - Fixed: [A table whose loaders' batches overlap is never copied](copy-starves-beside-overlapping-loaders.md)
 - Fixed: [`CREATE TABLE IF NOT EXISTS` beside a job stopped all the table's writers](create-if-not-exists-stops-writers.md)
 - Fixed: [`CREATE TABLE IF NOT EXISTS` could wait for a job on a table that had only just been made](create-waits-for-a-job-on-a-new-table.md)
@@ -1008,6 +1010,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [asyncpg was taken for JDBC](asyncpg-with-three-settings-is-taken-for-jdbc.md)
 - Fixed: [A backup failed under the node's `--statement-timeout`](backup-fails-under-the-nodes-statement-timeout.md)
 - Fixed: [psql took a part of a backup's view for one of its variables](backup-view-meets-a-psql-variable.md)
+- Fixed: [A certificate that was signed with RSA-PSS locked every libpq client out](certificate-signed-with-pss-locks-psql-out.md)
 - Fixed: [`certify` signed with another authority's key](certify-takes-another-authoritys-key.md)
 - Fixed: [`source check` passed a source that had closed a function to the decoder](check-passes-a-source-that-cannot-be-followed.md)
 - Fixed: [psycopg failed to close a named cursor that had run no query](closing-an-unused-named-cursor-fails.md)
