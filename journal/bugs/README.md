@@ -911,6 +911,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Many labels that were added in one place cost a copy](labels-added-in-one-place-cost-a-copy.md)
 - Fixed: [A replica grew with every large transaction that it was behind by](lagging-replica-lists-every-spool.md)
 - Fixed: [A write that waited kept the trees of all the statements after it](later-statements-wait-with-their-trees.md)
+- Fixed: [A decoder with the least budget passed it during a fresh copy](least-decoder-passes-its-budget-in-a-fresh-copy.md)
 - Fixed: [Hundreds of bulk writes that wait for a lock take a primary over `--memory`](lock-waiters-keep-their-batches.md)
 - Fixed: [Statements that waited for a lock kept wide rows that no budget counted](lock-waiters-keep-wide-rows.md)
 - **Open:** [A long default makes PostgreSQL's sender fail, so that jobs are not streamed](long-default-ends-streaming.md)
@@ -1003,6 +1004,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Clients and tools
 
+- Fixed: [A decoder that had taken over blamed its own standby for its lag](active-decoder-blames-its-standby.md)
 - Fixed: [`ALTER TABLE … RENAME` of a view was called a mistake](alter-table-calls-renaming-a-view-a-mistake.md)
 - Fixed: [asyncpg could not pass a range](asyncpg-cannot-pass-a-range.md)
 - Fixed: [asyncpg's pool failed every query](asyncpg-pool-fails-every-query.md)
