@@ -20,5 +20,6 @@ There are two questions, and both are now answered by "no" unless there is a pro
 | Copy PostgreSQL's order of conditions | Not built. It goes by costs and by the plan, so it cannot be exact |
 | **After an error, count the query's rows, or compute its row-free parts alone** | Chosen. It serves both executors, and costs nothing until an error meets a handler |
 
-The count shows that no condition fails, in the order that the replica takes. It does not see a view's columns, so a view is in doubt. So is an error of a policy's own condition.
+The count shows that no condition fails, in the order that the replica takes. It does not see a view's columns, so a view is in doubt.
+Of about 200 further calls beneath a handler, compared with PostgreSQL 18, two were still wrong: a vertical tab before a number, and `x::int > 0 OR true`. Both are now refused.
 Calls more than three deep run nothing again, so only their plain expressions are trusted.

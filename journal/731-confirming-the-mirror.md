@@ -23,3 +23,6 @@ The wait is in the report's stream, and holds no thread. A call can be folded wh
 A `REVOKE` that has returned is visible to any digest that begins after a later commit's record. So the order of two commits is kept whenever one was made after the other had returned.
 
 Names, `SELECT` on replicated tables and `USAGE` on schemas are marked, and need no wait. The first digest after a reading no longer waits for that reading's rest, which could be 30 s.
+
+**Not done this way:** the right to log in, login triggers, and `max_staleness`. Each login, or each query of the catalog, would wait a second. A late
+`NOLOGIN` admits a session that could have begun a moment earlier on the source, and stayed there. Carrying those with the rights has not been tried.

@@ -9,8 +9,8 @@
 //!
 //! So beneath a handler a query's error is in doubt unless one of these holds. Each is tried only after an error.
 //!
-//! - The query is one expression, which both evaluate from left to right.
-//! - A part that [rests on no row](super::folding) has that error by itself, or the only function in `FROM` has.
+//! - The query is one expression, which both evaluate from left to right, and no constant may make a part needless.
+//! - A part that [rests on no row](super::folding) has that error by itself, a policy's too, or the only function in `FROM` has.
 //! - Its rows can be counted. Then no condition fails, and the error is of a row that has passed them all.
 
 use std::ops::ControlFlow;
@@ -23,6 +23,7 @@ use sqlparser::ast::{self, BinaryOperator, Expr, SetExpr, TableFactor, Visitor};
 
 use super::definitions::{Caller, candidates};
 use super::folding::{folded_parts, has_any, is_subquery};
+use super::origin::Origin;
 use crate::name_in_schema;
 
 /// The codes, or their classes, that tell a client that its statement was cancelled or is to be run again: later, or
@@ -88,6 +89,23 @@ pub fn first_parts(query: &ast::Query, is_printed: bool, context: &Context) -> V
     {
         parts.push(count(&select.from, None));
     }
+    parts
+}
+
+/// [`first_parts`] of the policies that hold `query`, each with its origin. The source estimates those as any condition.
+pub fn first_parts_of_policies(query: &ast::Query, origin: &Origin, context: &Context) -> Vec<(ast::Query, Origin)> {
+    let parts_of = |name: &ast::ObjectName| {
+        let (table, within) = (Reference::within(name, context.database_name()).ok()?, origin.within().map(|it| &**it));
+        let policy = table.find_within(within, context, context.frame.view()?).ok()??.policy?;
+        let guarded = parse_query(&format!("SELECT FROM {name} WHERE {}", policy.sql)).ok()?;
+        let origin = Origin::Printed(policy);
+        Some(first_parts(&guarded, true, context).into_iter().map(move |part| (part, origin.clone())))
+    };
+    let mut parts = Vec::new();
+    let _ = walk::visit_relations(query, |name| {
+        parts.extend(parts_of(name).into_iter().flatten());
+        ControlFlow::<()>::Continue(())
+    });
     parts
 }
 

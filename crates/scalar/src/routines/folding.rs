@@ -51,6 +51,20 @@ pub fn is_simple(query: &ast::Query) -> bool {
     super::sql_body::expression_of(query).is_some_and(|expr| !has_any(expr, is_subquery))
 }
 
+/// Whether the source's planner may drop an operand for a constant that comes after it, as in `f(x) OR true` and `f(x) + NULL`.
+/// Only in a query that is not [simple](is_simple) are variables constants.
+pub fn may_drop_operand(query: &ast::Query, is_simple: bool) -> bool {
+    let is_null = |it: &Expr| matches!(unparenthesized(it), Expr::Value(literal) if literal.value == ast::Value::Null);
+    let is_folded = |it: &Expr| is_constant(it) && !(is_simple && has_any(it, |part| parameter_of(part).is_some()));
+    has_any(query, |expr| match expr {
+        Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
+            is_folded(right) && !is_folded(left)
+        }
+        Expr::BinaryOp { left, right, .. } => is_null(left) || is_null(right),
+        _ => false,
+    })
+}
+
 /// Whether a node has a query of its own.
 pub fn is_subquery(expr: &Expr) -> bool {
     matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })

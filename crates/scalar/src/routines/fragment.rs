@@ -14,9 +14,11 @@ use freshet_value::typing::is_collatable;
 use parking_lot::RwLock;
 use sqlparser::ast;
 
-use super::certainty::{counts_of_rows, first_parts, is_passed_on, may_drop_part, may_read_view};
+use super::certainty::{
+    counts_of_rows, first_parts, first_parts_of_policies, is_passed_on, may_drop_part, may_read_view,
+};
 use super::descriptor::{Descriptor, Member};
-use super::folding::{folded_parts, is_simple};
+use super::folding::{folded_parts, is_simple, may_drop_operand};
 use super::origin::Origin;
 use super::sql_body::expression_of;
 
@@ -36,6 +38,8 @@ pub struct Fragment {
     is_stopped: bool,
     /// Whether it is from [`Fragment::first_row`].
     is_first_row: bool,
+    /// Whether it is a [simple](is_simple) expression of PL/pgSQL.
+    is_simple: bool,
     plans: RwLock<Vec<Arc<dyn BodyPlan>>>,
     folded_parts: OnceLock<Vec<Fragment>>,
     counts_of_rows: OnceLock<Option<Vec<Fragment>>>,
@@ -57,6 +61,7 @@ impl Fragment {
             origin,
             is_stopped: false,
             is_first_row: false,
+            is_simple: false,
             plans: RwLock::default(),
             folded_parts: OnceLock::new(),
             counts_of_rows: OnceLock::new(),
@@ -66,8 +71,9 @@ impl Fragment {
 
     /// The query of an expression in PL/pgSQL.
     pub fn of_expression(query: ast::Query, origin: Origin) -> Fragment {
-        let folded_parts = if is_simple(&query) { OnceLock::from(Vec::new()) } else { OnceLock::new() };
-        Fragment { folded_parts, ..Fragment::new(query, origin) }
+        let is_simple = is_simple(&query);
+        let folded_parts = if is_simple { OnceLock::from(Vec::new()) } else { OnceLock::new() };
+        Fragment { is_simple, folded_parts, ..Fragment::new(query, origin) }
     }
 
     /// Has the query stop after so many rows, as the source stops its run. A later row may fail.
@@ -168,7 +174,7 @@ impl Fragment {
         }
         // Deeper calls run nothing again, or one error would double the work at every level.
         if is_expression || context.frame.depth > RETRY_DEPTH_MAX {
-            return Ok(is_expression);
+            return Ok(is_expression && !may_drop_operand(query, self.is_simple));
         }
         let outcome_of = |part: &Fragment| match part.rows(types, values, 1, context) {
             Err(other) if is_passed_on(&other, context) && other.state != SqlState::FEATURE_NOT_SUPPORTED => Err(other),
@@ -179,8 +185,10 @@ impl Fragment {
         {
             return Ok(true);
         }
-        for part in first_parts(query, self.origin.within().is_some(), context) {
-            if let Err(first) = outcome_of(&self.part(part))?
+        let own = first_parts(query, self.origin.within().is_some(), context).into_iter().map(|it| self.part(it));
+        let of_policies = first_parts_of_policies(query, &self.origin, context);
+        for part in of_policies.into_iter().map(|(part, origin)| Fragment::new(part, origin)).chain(own) {
+            if let Err(first) = outcome_of(&part)?
                 && first.is_the_sources()
             {
                 return Ok(first.state == error.state);

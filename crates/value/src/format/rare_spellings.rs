@@ -13,6 +13,8 @@ pub(super) fn may_be_valid(text: &str, ty: Type, error: &SqlError) -> bool {
     let text = text.to_ascii_lowercase();
     let has_digit = text.contains(|it: char| it.is_ascii_digit());
     match ty {
+        // C's `isspace` takes the vertical tab for a blank, and Rust does not.
+        _ if text.contains('\x0b') => true,
         Type::Bool | Type::Int2 | Type::Int4 | Type::Int8 | Type::Uuid | Type::Enum(_) | Type::Bytea => false,
         // Older versions read an exponent with `strtol`, which skips blanks.
         Type::Numeric(_) => text.split_once("e ").is_some_and(|(digits, _)| digits.trim().parse::<f64>().is_ok()),

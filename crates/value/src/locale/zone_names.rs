@@ -49,7 +49,15 @@ impl TimeZone {
         self.look_up(text).ok_or_else(|| match text.len() <= 6 && text.bytes().all(|byte| byte.is_ascii_alphabetic()) {
             true => SqlError::unsupported(format_args!("the time zone abbreviation \"{text}\""))
                 .with_hint("Name the zone, as in Asia/Kolkata."),
-            false => SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("time zone \"{text}\" not recognized")),
+            false => {
+                let error =
+                    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("time zone \"{text}\" not recognized"));
+                // PostgreSQL may read a rule, which has a number, or a file that it does not list.
+                let lowercase = text.to_ascii_lowercase();
+                let is_unlisted =
+                    ["posix", "right/", "localtime", ":"].iter().any(|start| lowercase.starts_with(start));
+                if is_unlisted || text.contains(|it: char| it.is_ascii_digit()) { error } else { error.certain() }
+            }
         })
     }
 

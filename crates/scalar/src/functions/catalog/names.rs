@@ -214,6 +214,11 @@ fn type_named(name: &str, context: &Context) -> SqlResult<Option<String>> {
 }
 
 fn bare_type_named(name: &str, context: &Context) -> SqlResult<Option<String>> {
+    // Its tokens would take a hundred times as much, and no budget counts them.
+    const BYTES_MAX: usize = 4096;
+    if name.len() > BYTES_MAX {
+        return Err(SqlError::unsupported(format_args!("a regtype of over {BYTES_MAX} bytes")));
+    }
     if let Some(ty) = freshet_syntax::parse_type(name).and_then(|data_type| type_of(&data_type).ok()) {
         return Ok(Some(type_oid(ty).to_string()));
     }

@@ -185,7 +185,7 @@ fn undefined(noun: &str, name: &str) -> SqlError {
         "schema" => SqlState::INVALID_SCHEMA_NAME,
         _ => SqlState::UNDEFINED_OBJECT,
     };
-    SqlError::new(state, format!("{noun} \"{name}\" does not exist"))
+    SqlError::new(state, format!("{noun} \"{name}\" does not exist")).certain()
 }
 
 fn major_version(context: &Context) -> u32 {

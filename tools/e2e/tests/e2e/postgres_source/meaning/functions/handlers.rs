@@ -188,3 +188,26 @@ async fn a_callers_handler_misses_no_error_that_the_source_has_in_planning() {
     let functions = [unreached.into(), guarded("careful", "n := unreached(it)")];
     assert_alike(&functions, &["SELECT careful('1')"], &["SELECT careful('z')"]).await;
 }
+
+#[tokio::test]
+async fn a_handler_runs_for_a_policys_missing_tenant_and_not_for_what_the_source_never_computes() {
+    let functions = [
+        guarded("counted", "SELECT count(*) INTO n FROM readings WHERE reading <> ''"),
+        guarded("is_member", "RETURN pg_has_role(it, 'MEMBER')"),
+        guarded("is_zone", "PERFORM now() AT TIME ZONE it; n := 1"),
+        guarded("number", "n := it"),
+        guarded("either", "RETURN it::int > 0 OR true"),
+        guarded("both_of", "RETURN it::int > 0 AND it <> ''"),
+    ];
+    let policy =
+        "CREATE ROLE guest LOGIN; GRANT SELECT ON readings TO guest; ALTER TABLE readings ENABLE ROW LEVEL SECURITY;
+                  CREATE POLICY own ON readings USING (id = current_setting('app.id')::int);";
+    let trio = Trio::start(&format!("{READINGS} {policy} {}", functions.concat())).await;
+    let everyday = [
+        "SELECT counted()",
+        "SET app.id = '';; SELECT counted()",
+        "SELECT is_member('nobody'), is_zone('Mars/Olympus'), both_of('x')",
+    ];
+    let rare = ["SELECT either('x')", "SELECT number(chr(11) || '1')"];
+    Login { trio: &trio, user: "guest" }.assert_alike(&everyday, &rare).await;
+}
