@@ -306,6 +306,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [720](720-one-check-for-every-position.md) One check for every position
 - [721](721-what-counts-as-a-receipt.md) What counts as a standby's receipt
 - [722](722-standbys-that-the-url-does-not-name.md) Standbys that the URL does not name
+- [723](723-counts-in-the-background.md) Counts in the background
 - [741](741-a-job-costs-only-its-own-tables.md) An open job costs no slot, and at most a copy of its own tables
 
 ## Security

@@ -85,7 +85,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An outdated store was removed although its successor lacked a table](outdated-store-goes-while-its-table-does-not-stream.md)
 - Fixed: [An outdated store was deleted with the last copy of lost commits](outdated-store-is-deleted-with-the-lost-commits.md)
 - Fixed: [With `pgoutput`, a partition that became published through an ancestor lost its changes](partition-is-published-with-no-word-to-the-sender.md)
-- **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive if it is installed and dropped between two readings](pgoutput-misses-changes-by-pg-surgery.md)
+- **Open:** [With `pgoutput`, changes by `pg_surgery` arrive late, or in a table with no key never, if it is installed and dropped between two readings](pgoutput-misses-changes-by-pg-surgery.md)
 - Fixed: [A portal took its snapshot at its first Execute, and so showed its transaction's later writes](portal-takes-its-snapshot-late.md)
 - Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](prepared-savepoint-older-than-the-slot-is-lost.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](promotion-during-a-copy-loses-a-prepared-job.md)
@@ -116,6 +116,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Rows were lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](switch-of-an-identity-index-is-taken-for-ddl.md)
 - Fixed: [A table that was made in single-user mode never changed](table-made-in-single-user-mode-never-changes.md)
 - Fixed: [A change of the catalog while the slot was being made lost a table's later rows](table-published-while-the-slot-is-made-loses-commits.md)
+- Fixed: [A table that format 9 had copied was never counted](table-that-format-9-copied-is-never-counted.md)
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
 - Fixed: [The 33rd table to halt was in no kept copy](thirty-third-halted-table-is-in-no-kept-copy.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
@@ -158,6 +159,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - Fixed: [`source check` passed sources that the decoder cannot follow](check-passes-what-cannot-start.md)
 - Fixed: [A restore that also set the clock back could hide the loss of a commit that had a replication origin](clock-set-back-hides-a-restore.md)
+- Fixed: [Rows that `CLUSTER` lost stayed on replicas if its index was made and dropped at once](cluster-by-a-fleeting-index-loses-rows-unseen.md)
 - Fixed: [A query with no table may name a collation in a closed schema](collation-in-a-closed-schema-passes-with-no-table.md)
 - Fixed: [An outer column that only a subquery's subquery used was overlooked](column-in-a-subquery-of-a-subquery-is-missed.md)
 - Fixed: [A computed column of a view failed for a row that a join drops](column-of-a-view-fails-for-a-row-that-is-dropped.md)
@@ -462,6 +464,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`UNION ALL` gave the rows of whichever arm was ready first](union-all-gives-its-default-first.md)
 - Fixed: [A `UNION` took a bare parameter for text](union-takes-a-parameter-for-text.md)
 - Fixed: [A unique index of another equality skipped the sort](unique-index-of-another-equality-skips-the-sort.md)
+- Fixed: [A table whose rows an unknown extension keeps was shown with only its heap's](unknown-extension-keeps-a-tables-rows.md)
 - **Open:** [A view's unread aggregate of a revoked function closes the view](unread-aggregate-of-a-revoked-function-closes-its-view.md)
 - Fixed: [An unread call or cast failed for a row that the source never reaches](unread-column-now-fails-for-rows-never-reached.md)
 - Fixed: [An unread column with a revoked built-in function closes its view](unread-column-with-a-revoked-built-in-closes-its-view.md)
