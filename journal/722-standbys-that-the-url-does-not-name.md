@@ -17,7 +17,8 @@ Most sources are reached through one address that moves with the primary. No com
 
 A sender that has gone may be a stop, a cut link or a promotion, and nobody else can be asked. So such a standby is awaited for the whole patience, and never for ever.
 
-Tools that archive the WAL have senders and slots too, and flush only whole files. They are left out by their usual names, and no sender begins to be awaited while it stands at a file's end.
+Tools that archive the WAL have senders and slots too, and flush seldom. The first build left out only their usual names, and senders at a file's end. But `pg_receivewal` also flushes when a keepalive
+asks for a reply, and so [stalled commits again and again](bugs/archiver-under-another-name-stalls-commits.md). A sender that nothing shows to be a standby must now move twice within 1.5 s.
 
 ## What it costs
 
@@ -27,7 +28,7 @@ So a far or slow standby now sets the replicas' lag, up to those 5 s, even if no
 
 ## What is left
 
-A standby with no slot is unseen by an ordinary user. So is a cascaded one, any that a URL of several hosts leaves out, and a new one for its first second.
+A standby with no slot is unseen by an ordinary user. So is a cascaded one, any that a URL of several hosts leaves out, and a new one for its first second. One that an ordinary user cannot tell from an archiver is unseen until the source has been written in two seconds running.
 
 ## The limits beside it
 

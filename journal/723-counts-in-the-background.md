@@ -23,7 +23,9 @@ The arithmetic is that of the other count. But a table that streams does not not
 A table stays due in the stored catalog until its count is kept.
 
 Where the sign is sharp, readers still wait: a transaction that has both written and rewritten a table ran no `VACUUM FULL`.
-A polled catalog names the rewriter only by the `xmin` of the table's row, which a savepoint or a later `GRANT` changes. So that hint only brings the wait forward, and nothing rests on it.
+A polled catalog names the rewriter only by the `xmin` of the table's row, which a later `GRANT` changes. So that hint only brings the wait forward, and nothing rests on it.
+The first build compared that id with the writer's, and never matched: after `ROLLBACK TO` the rewrite runs in a subtransaction. Its test passed all the same, since it clustered by an
+index in whose order PostgreSQL loses nothing. Any writer that is no younger is now suspect, unless a snapshot has shown the id to be a whole transaction's.
 
 ## What it costs
 

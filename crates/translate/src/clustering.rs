@@ -23,13 +23,14 @@ use rustc_hash::FxHashMap;
 use crate::access_paths::Clustering;
 use crate::catalog::Catalog;
 use crate::catalog_change::{Object, Place, RowsAfter};
-use crate::pgoutput::Oid;
+use crate::pgoutput::{Oid, SourceXid};
 use crate::schema::TableSchema;
+use crate::snapshot::{SourceSnapshot, precedes};
 
 /// Why the source may have lost rows of a table, and sent no delete.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Sign {
-    /// Only that an index has gone. Loaders drop those around a `TRUNCATE`, which a polled catalog
+    /// Only that an index has gone, or may have. Loaders drop those around a `TRUNCATE`, which a polled catalog
     /// shows as a rewrite too. So the count is called off if the stream brings one.
     LostIndex,
     /// Any other sign that a rewrite was `CLUSTER`.
@@ -43,6 +44,38 @@ impl Sign {
         match self {
             Sign::LostIndex | Sign::Other => "CLUSTER may have rewritten it",
             Sign::Identity => "rows may have been deleted while it had no replica identity",
+        }
+    }
+}
+
+/// What is known of the transaction that has rewritten a table.
+#[derive(Clone, Copy)]
+pub(crate) enum Rewriter {
+    /// The physical WAL has shown it.
+    Committing(SourceXid),
+    /// A polled catalog has this id in the table's row. It may be a subtransaction's, which is later than its parent's.
+    ItOrAParent(SourceXid),
+    /// The same, and a snapshot has listed the id, so it is no subtransaction's. That is so of any
+    /// long `VACUUM FULL` beside other work, and spares its table a count for the writers that queued.
+    Top(SourceXid),
+}
+
+impl Rewriter {
+    /// Takes the snapshot of the last reading before the rewrite showed.
+    pub fn narrow(&mut self, before: &SourceSnapshot) {
+        if let Rewriter::ItOrAParent(xid) = *self
+            && before.running.iter().any(|&running| running as SourceXid == xid)
+        {
+            *self = Rewriter::Top(xid);
+        }
+    }
+
+    /// The sign that it is if this transaction has written the table, unless that cannot be the rewriter.
+    pub fn sign_of(self, writer: SourceXid) -> Option<Sign> {
+        match self {
+            Rewriter::Committing(xid) => (writer == xid).then_some(Sign::Other),
+            Rewriter::Top(xid) => (writer == xid).then_some(Sign::LostIndex),
+            Rewriter::ItOrAParent(xid) => (!precedes(xid, writer)).then_some(Sign::LostIndex),
         }
     }
 }

@@ -32,7 +32,7 @@ use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
 use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
 use super::changing_rights::ChangingRights;
-use super::clustering::{self, Sign};
+use super::clustering::{self, Rewriter, Sign};
 use super::copies::{Counts, Filling, Lack, RangedCopy};
 use super::migrations::LogicalSender;
 use super::pgoutput::{Oid, SourceXid};
@@ -57,8 +57,8 @@ pub struct Tables {
     pub may_await_sender: bool,
     /// Why this session has begun each [recount](clustering).
     recounts: FxHashMap<Oid, Sign>,
-    /// The tables whose rows have been kept through a rewrite, by the transaction that may have made it.
-    rewrites: FxHashMap<SourceXid, Vec<Oid>>,
+    /// The tables whose rows have been kept through a rewrite, until the stream has passed that.
+    pub(super) rewrites: FxHashMap<Oid, Rewriter>,
     /// The files that this session has seen created, and into which no commit has put a row, with their tables' ids.
     pub(super) empty_files: FxHashMap<FileId, TableId>,
     /// The tables that the committing transaction has given a key, under a lock that kept writers out.
@@ -136,7 +136,7 @@ impl Tables {
                 }
                 let rewritten = clustering::rewritten(log.catalog(), &objects).map(|it| (it.oid, it.altered_by));
                 for (oid, writer) in Vec::from_iter(rewritten) {
-                    self.rewrites.entry(writer).or_default().push(oid);
+                    self.rewrites.insert(oid, Rewriter::ItOrAParent(writer));
                     let table = table_mut(log, oid);
                     (table.counted_after, table.awaits_truncation) = (None, table.schema.key.is_empty());
                 }
@@ -150,7 +150,7 @@ impl Tables {
     /// Notes the tables that the committing transaction `xid` rewrites by a change of these `objects`.
     pub(super) fn note_rewrites(&mut self, log: &Sequencer, objects: &[Object], xid: SourceXid) {
         for schema in clustering::rewritten(log.catalog(), objects) {
-            self.rewrites.entry(xid).or_default().push(schema.oid);
+            self.rewrites.insert(schema.oid, Rewriter::Committing(xid));
         }
     }
 
@@ -160,14 +160,15 @@ impl Tables {
         if self.rewrites.is_empty() {
             return;
         }
-        for oid in self.rewrites.remove(&committing.id).unwrap_or_default() {
-            if log.catalog().tables.get(&oid).is_some_and(|table| committing.has_written(table.id)) {
-                self.recount(log, oid, Sign::Other);
-            }
+        let suspects = self.rewrites.iter().filter_map(|(&oid, rewriter)| {
+            let table = log.catalog().tables.get(&oid).filter(|table| !table.is_being_recounted())?;
+            let sign = rewriter.sign_of(committing.id).filter(|_| !table.awaits_truncation)?;
+            committing.has_written(table.id).then_some((oid, sign))
+        });
+        for (oid, sign) in Vec::from_iter(suspects) {
+            self.recount(log, oid, sign);
         }
-        if self.is_settled() {
-            self.rewrites.clear();
-        }
+        self.rewrites.retain(|oid, _| log.catalog().tables.get(oid).is_some_and(|table| table.transition.is_some()));
     }
 
     /// Keeps readers from a table that [may have lost rows](clustering) until the source has counted it.
@@ -415,6 +416,7 @@ impl Tables {
             } else {
                 let table = table_mut(log, oid);
                 let from = table.transition.take().and_then(|transition| transition.from);
+                self.rewrites.remove(&oid);
                 // Its readers must forget the labels that it had.
                 table.version += 1;
                 if std::mem::take(&mut table.awaits_truncation)

@@ -5,13 +5,16 @@
 //! no slot shows only to a member of `pg_read_all_stats`. Each [`Listing`] is the word of a primary
 //! that lives, so the [invariant](super::standby_receipts) for named standbys holds here too.
 //!
+//! To an ordinary user a tool that archives the WAL looks like a standby that sends no feedback, but it
+//! flushes only now and then. So such a sender must first be seen to move twice in quick succession.
+//!
 //! A standby is awaited once it is near, and given up once it has owed something for the patience,
 //! even if its sender has gone: that is also what a cut link or a promotion looks like.
 //!
 //! It costs the source a query a second, and while a standby owes something one for each question
 //! that a named one would get. They go through the prober's connection.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use freshet_types::Lsn;
@@ -22,14 +25,18 @@ use tracing::{info, warn};
 use crate::Result;
 use crate::connection::Connection;
 
-/// Tools that archive the WAL flush only whole files, each of at least this size.
+/// Tools that archive the WAL flush at the end of each file, which has at least this size.
 const SEGMENT_BYTES_MIN: u64 = 1 << 20;
+/// They also flush when a keepalive asks for a reply, but not twice within this time.
+const PROMPT_MOVE_MAX: Duration = Duration::from_millis(1500);
 
 /// How far each standby that the primary was sending to had received, some time after `asked`.
 #[derive(Clone)]
 pub(super) struct Listing {
     pub asked: Instant,
     received: BTreeMap<String, Lsn>,
+    /// Those that are known to be standbys, by their replay, their feedback or their names.
+    certain: BTreeSet<String>,
 }
 
 /// Passes listings from the prober to whoever awaits the standbys.
@@ -50,16 +57,17 @@ impl Listings {
     }
 }
 
-/// The prober's side: the primary's senders that may be standbys', each with a name for people.
+/// The prober's side: the primary's senders that may be standbys', each with a name for people, and whether it surely is.
 #[derive(Default)]
-pub(super) struct Senders(BTreeMap<u32, String>);
+pub(super) struct Senders(BTreeMap<u32, (String, bool)>);
 
 impl Senders {
     /// Looks for senders. That reads the state of all the server's processes, so it is done seldom.
     pub async fn find(&mut self, sql: &mut Connection, listings: &Listings) -> Result<()> {
         const QUERY: &str = "
-            SELECT coalesce(json_object_agg(pid, CASE WHEN slot_name IS NULL THEN format('of sender %s', pid)
-                                                      ELSE format('of slot %s', slot_name) END), '{}')
+            SELECT coalesce(json_object_agg(pid, json_build_array(
+                CASE WHEN slot_name IS NULL THEN format('of sender %s', pid) ELSE format('of slot %s', slot_name) END,
+                state IS NOT NULL OR xmin IS NOT NULL OR application_name = 'walreceiver')), '{}')
             FROM pg_stat_replication LEFT JOIN pg_replication_slots ON active_pid = pid
             WHERE NOT pg_is_in_recovery() AND application_name NOT IN ('freshet', 'pg_basebackup', 'pg_receivewal')
                 AND CASE WHEN state IS NULL THEN slot_type = 'physical'
@@ -77,9 +85,9 @@ impl Senders {
             WHERE received IS NOT NULL";
         let asked = Instant::now();
         let by_sender: BTreeMap<u32, u64> = if self.0.is_empty() { BTreeMap::new() } else { sql.ask(QUERY).await? };
-        let received =
-            self.0.iter().filter_map(|(pid, name)| Some((name.clone(), Lsn(*by_sender.get(pid)?)))).collect();
-        listings.latest.send_replace(Some(Listing { asked, received }));
+        let listed = self.0.iter().filter_map(|(pid, (name, _))| Some((name.clone(), Lsn(*by_sender.get(pid)?))));
+        let certain = self.0.values().filter(|(_, is_certain)| *is_certain).map(|(name, _)| name.clone()).collect();
+        listings.latest.send_replace(Some(Listing { asked, received: listed.collect(), certain }));
         Ok(())
     }
 }
@@ -89,6 +97,8 @@ impl Senders {
 pub(crate) struct Awaited {
     timeline: u32,
     received: BTreeMap<String, Lsn>,
+    /// Where each listed sender stands, and when it was seen to move there, unless that is the end of a file.
+    moves: BTreeMap<String, (Lsn, Option<Instant>)>,
     /// The places that the stream has wanted to pass, each with the time from which, oldest first.
     /// The first is the last to be older than the patience, if any is.
     wanted: VecDeque<(Lsn, Instant)>,
@@ -109,20 +119,25 @@ impl Awaited {
         }
     }
 
-    pub(super) fn take(&mut self, Listing { asked, received }: Listing, patience: Duration) {
+    pub(super) fn take(&mut self, Listing { asked, received, certain }: Listing, patience: Duration) {
         let is_older = |&(_, since): &(Lsn, Instant), age| asked.saturating_duration_since(since) >= age;
         while self.wanted.get(1).is_some_and(|next| is_older(next, patience)) {
             self.wanted.pop_front();
         }
         // Half the patience is left to one that begins to be awaited, so that it then stays so.
         let near = self.wanted.iter().rfind(|it| is_older(it, patience / 2)).or(self.wanted.front());
+        self.moves.retain(|name, _| received.contains_key(name));
         for (name, has) in received {
+            let (stood, moved_at) = self.moves.entry(name.clone()).or_insert((has, None));
+            let mut is_standby = certain.contains(&name);
+            if std::mem::replace(stood, has) != has {
+                let now = (has.0 % SEGMENT_BYTES_MIN != 0).then_some(asked);
+                let last = std::mem::replace(moved_at, now);
+                is_standby |= now.zip(last).is_some_and(|(now, last)| now - last < PROMPT_MOVE_MAX);
+            }
             if let Some(known) = self.received.get_mut(&name) {
                 *known = has;
-            } else if near.is_some_and(|&(near, _)| near <= has)
-                && has.0 % SEGMENT_BYTES_MIN != 0
-                && !patience.is_zero()
-            {
+            } else if near.is_some_and(|&(near, _)| near <= has) && is_standby && !patience.is_zero() {
                 info!("commits wait until the standby {name} has received them");
                 self.received.insert(name, has);
             }
@@ -154,9 +169,9 @@ mod tests {
         let mut step = |second, wanted, standby: Option<u64>| {
             let asked = start + Duration::from_secs(second);
             awaited.want(Lsn(wanted), asked);
-            let archiver = ("archiver".into(), Lsn(SEGMENT_BYTES_MIN));
+            let archiver = ("archiver".into(), Lsn(1000 + second / 4));
             let received = standby.map(|has| ("standby".into(), Lsn(has))).into_iter().chain([archiver]).collect();
-            awaited.take(Listing { asked, received }, Duration::from_secs(4));
+            awaited.take(Listing { asked, received, certain: ["standby".into()].into() }, Duration::from_secs(4));
             awaited.last().map(|(_, has, _)| has.0)
         };
         assert_eq!(step(0, 10, Some(5)), None, "it is behind");
@@ -166,5 +181,19 @@ mod tests {
         assert_eq!(step(13, 40, None), None);
         assert_eq!(step(14, 50, Some(20)), None, "it would be overdue too soon");
         assert_eq!(step(14, 50, Some(30)), Some(30));
+    }
+
+    #[test]
+    fn any_other_sender_is_awaited_once_it_has_moved_twice_in_quick_succession() {
+        let (start, mut awaited) = (Instant::now(), Awaited::default());
+        awaited.begin(1, Lsn(10), start);
+        let is_awaited = |(second, has)| {
+            let (asked, received) = (start + Duration::from_secs(second), [("other".into(), Lsn(has))].into());
+            awaited.take(Listing { asked, received, certain: BTreeSet::new() }, Duration::from_secs(4));
+            awaited.last().is_some()
+        };
+        let file = SEGMENT_BYTES_MIN;
+        let steps = [(0, 10), (1, 20), (4, 30), (5, file), (6, file + 10), (7, file + 20)];
+        assert_eq!(steps.map(is_awaited), [false, false, false, false, false, true]);
     }
 }

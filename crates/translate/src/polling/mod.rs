@@ -84,6 +84,7 @@ fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
     }));
     objects.extend((!is_of_paths_alone).then_some(Object::Unnamed));
     tables.apply(log, CatalogChange { place, objects });
+    tables.rewrites.values_mut().for_each(|rewriter| rewriter.narrow(&since.snapshot));
     doubts::note(log, tables, migrations, circumstances.began_after, until);
 }
 

@@ -168,11 +168,12 @@ async fn a_column_that_is_dropped_after_a_rewrite_has_toasted_its_default_leaves
 }
 
 /// PostgreSQL 15 keeps none of the new rows. A server that keeps them must be followed too.
+/// PostgreSQL loses a row only if the index has it before its dead successor, so all are by `id`.
 #[tokio::test]
 async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
-    let others = "CREATE TABLE unmarked (LIKE orders INCLUDING ALL); CREATE INDEX by_note ON unmarked (note);
+    let others = "CREATE TABLE unmarked (LIKE orders INCLUDING ALL); CREATE INDEX twin ON unmarked (id);
         CREATE TABLE reloaded (LIKE orders INCLUDING ALL);
-        CREATE TABLE unindexed (LIKE orders INCLUDING ALL); CREATE INDEX passing ON unindexed (note);
+        CREATE TABLE unindexed (LIKE orders INCLUDING ALL); CREATE INDEX passing ON unindexed (id);
         CREATE TABLE keyless (LIKE orders); ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX by_id ON keyless (id);
         CREATE TABLE fleeting (LIKE orders INCLUDING ALL);
         CREATE TABLE bare (LIKE orders); ALTER TABLE bare REPLICA IDENTITY FULL; CREATE INDEX gone ON bare (id);";
@@ -182,13 +183,13 @@ async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
     }
     for (table, before, index, after) in [
         ("orders", "", "orders_pkey", ""),
-        ("unmarked", "", "by_note", "ALTER TABLE unmarked SET WITHOUT CLUSTER"),
+        ("unmarked", "", "twin", "ALTER TABLE unmarked SET WITHOUT CLUSTER"),
         ("reloaded", "TRUNCATE reloaded", "reloaded_pkey", "INSERT INTO reloaded VALUES (11)"),
         ("unindexed", "", "passing", "DROP INDEX passing"),
         ("keyless", "", "by_id", ""),
-        ("fleeting", "CREATE INDEX brief ON fleeting (note)", "brief", "DROP INDEX brief"),
+        ("fleeting", "CREATE INDEX brief ON fleeting (id)", "brief", "DROP INDEX brief"),
         ("bare", "", "gone", "DROP INDEX gone"),
-        ("bare", "CREATE INDEX brief ON bare (note)", "brief", "DROP INDEX brief"),
+        ("bare", "CREATE INDEX brief ON bare (id)", "brief", "DROP INDEX brief"),
     ] {
         trio.assert_returns(table).await;
         trio.run(&format!(
@@ -204,20 +205,18 @@ async fn rows_that_the_source_loses_in_a_cluster_leave_the_replicas_too() {
     }
 }
 
-/// A polled catalog shows nothing but a `TRUNCATE`, or a rewrite by a subtransaction.
+/// A polled catalog shows nothing but a `TRUNCATE`.
 #[tokio::test]
 async fn so_they_do_after_a_count_in_the_background_if_the_cluster_has_left_no_sign() {
-    let trio = Trio::start_with(&format!("{ORDERS} CREATE TABLE nested (LIKE orders INCLUDING ALL)"), &PGOUTPUT).await;
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     trio.assert_returns("orders").await;
-    for (table, before) in [("orders", "TRUNCATE orders"), ("nested", "SAVEPOINT outermost")] {
-        trio.run(&format!(
-            "BEGIN; {before}; INSERT INTO {table} SELECT generate_series(1, 10);
-             SAVEPOINT edit; UPDATE {table} SET note = 'undone' WHERE id < 5; ROLLBACK TO edit;
-             CREATE INDEX brief ON {table} (note); CLUSTER {table} USING brief; DROP INDEX brief; COMMIT"
-        ))
-        .await;
-        assert_comes_to_agree(&trio, table).await;
-    }
+    trio.run(
+        "BEGIN; TRUNCATE orders; INSERT INTO orders SELECT generate_series(1, 10);
+         SAVEPOINT edit; UPDATE orders SET note = 'undone' WHERE id < 5; ROLLBACK TO edit;
+         CREATE INDEX brief ON orders (id); CLUSTER orders USING brief; DROP INDEX brief; COMMIT",
+    )
+    .await;
+    assert_comes_to_agree(&trio, "orders").await;
 }
 
 /// Some of the writes commit before the count's snapshot, and some after it.
