@@ -31,6 +31,9 @@ const NODE_VIEWS: [(&str, &str, usize); 7] = [
 /// The source's functions that a node answers with a table of the same name. They take no arguments.
 const NODE_FUNCTIONS: [&str; 2] = ["pg_control_checkpoint", "pg_ls_waldir"];
 
+/// The tables in which the mirror has the rows of a function.
+const MIRRORED_FUNCTIONS: [&str; 2] = ["pg_get_keywords", "pg_get_available_extensions"];
+
 /// The extension's view of a server's statements. Behind it stands the node's own, whether or not the source has that.
 const STATEMENTS: &str = "pg_stat_statements";
 /// The name of the node's own.
@@ -53,7 +56,8 @@ pub struct Allowed {
 impl Reference<'_> {
     /// What it means to the session's user, who must have access to that.
     pub fn find(&self, context: &Context, view: &dyn View) -> SqlResult<Option<Allowed>> {
-        for name in self.candidates(&context.session.search_path) {
+        let yields = self.means_table_of_source(context, view)?;
+        for name in self.candidates(&context.session.search_path).filter(|it| !yields || it.schema != PG_CATALOG) {
             self.check_unambiguous(&name.schema, context)?;
             if let Some(found) = find_exactly(&name, None, context, view)? {
                 return Ok(Some(found));
@@ -74,6 +78,27 @@ impl Reference<'_> {
             return Ok(Some(Allowed { found: own_statements(context), readable: Readable::All, policy: None }));
         }
         self.check_independent_of_path(context).map(|()| None)
+    }
+
+    /// Whether this is the bare name of a table that only a replica has in `pg_catalog`, and the source has another of
+    /// that name in the search path.
+    fn means_table_of_source(&self, context: &Context, view: &dyn View) -> SqlResult<bool> {
+        let table = &*self.table;
+        let is_only_here =
+            table.starts_with("freshet_") || NODE_FUNCTIONS.contains(&table) || MIRRORED_FUNCTIONS.contains(&table);
+        if !is_only_here || self.schema.is_some() || !context.has_source() {
+            return Ok(false);
+        }
+        for name in self.candidates(&context.session.search_path).filter(|it| it.schema != PG_CATALOG) {
+            let overrides = &context.locale.overrides;
+            if view.table(&name.spelled())?.is_some()
+                || overrides.have_relation(&name.schema, table)
+                || overrides.have_view_named(table) && overrides.schemas_with_view(table).any(|it| it == name.schema)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// What it means in the query of the view `within`, or else to the session's user.

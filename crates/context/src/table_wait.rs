@@ -22,7 +22,7 @@ pub struct TableWait {
 impl TableWait {
     /// Whether a statement that failed like this may succeed on a later snapshot.
     pub fn may_help(error: &SqlError) -> bool {
-        error.state == SqlState::OBJECT_IN_USE && !error.is_the_sources()
+        error.is_own(SqlState::OBJECT_IN_USE)
     }
 
     /// The error of a statement that has sent rows, and so cannot start again.

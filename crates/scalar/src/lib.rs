@@ -20,8 +20,8 @@ pub mod walk;
 
 pub use bind::{
     Asked, Binder, Denial, LIMITED_DOMAINS, Purpose, Relation, RowShape, SetSource, Subquery, SubqueryUse,
-    TableFunction, Typed, check_literal_of, check_overloads, comparison_type, elements_of, refuse_nondeterministic,
-    row_fields, system_type, text_of_key,
+    TableFunction, Typed, check_literal_of, check_overloads, comparison_type, elements_of, may_be_written,
+    refuse_nondeterministic, row_fields, system_type, text_of_key,
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};

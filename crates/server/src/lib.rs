@@ -247,7 +247,7 @@ async fn part(client: Client, peer: &str, outcome: SqlResult<()>) {
             SqlState::INVALID_PASSWORD => tracing::info!(peer, "a login was refused: wrong user or password"),
             _ => tracing::debug!(peer, %error, "a SQL connection ended"),
         }
-        if error.state != SqlState::CONNECTION_FAILURE {
+        if !error.is_own(SqlState::CONNECTION_FAILURE) {
             client.replies.report(Severity::Fatal, &error);
         }
     }

@@ -95,7 +95,9 @@ fn is_sound_select(query: &ast::Query, select: &ast::Select, all: &Calls) -> boo
     let (items, is_one_row) = (Calls::in_part(&select.projection), select.from.is_empty());
     // Only a plain SELECT of one row is computed from left to right, and so can tell a read that comes too late.
     let reads_in_turn = is_one_row && query.with.is_none() && all.reads == items.outer_reads;
-    if all.changes != items.outer_changes || all.reads > 0 && !reads_in_turn {
+    // The source makes the calls for the rows that it skips too.
+    let skips_rows = matches!(query.limit_clause, Some(ast::LimitClause::LimitOffset { offset: Some(_), .. }));
+    if all.changes != items.outer_changes || all.reads > 0 && !reads_in_turn || skips_rows {
         return false;
     }
     let is_plain = |item: &SelectItem| match item {

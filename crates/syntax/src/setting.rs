@@ -9,7 +9,8 @@ use freshet_value::locale::Locale;
 
 /// Whether a setting changes how values are computed or printed, or whose rights count.
 pub fn bears_on_answers(name: &str) -> bool {
-    const UNFOLLOWED: [&str; 4] = ["lc_time", "quote_all_identifiers", "role", "session_authorization"];
+    const UNFOLLOWED: [&str; 5] =
+        ["lc_time", "quote_all_identifiers", "restrict_nonsystem_relation_kind", "role", "session_authorization"];
     DatabaseSettings::FOLLOWED.iter().chain(&UNFOLLOWED).any(|it| it.eq_ignore_ascii_case(name))
 }
 
@@ -23,7 +24,7 @@ pub trait SettingValues: Send + Sync {
     /// Whether the source's server may give this setting a value that replicas are not told.
     fn is_withheld(&self, name: &str) -> bool;
 
-    /// Notes that a function has set this name, which has a dot. As in PostgreSQL it is empty from then on, and not missing.
+    /// Notes that a function or `set_config` has set this name, which has a dot. As in PostgreSQL it is empty from then on, and not missing.
     fn note_set(&self, name: &str) -> SqlResult<()>;
 
     /// What SHOW would print after a SET. With no value, after a RESET.

@@ -8,6 +8,7 @@
 use std::fmt::Write;
 
 use freshet_types::{Type, Value};
+use freshet_value::cast::bounded;
 use freshet_value::format::parse_text;
 use freshet_value::locale::Locale;
 
@@ -133,7 +134,9 @@ impl Template {
             match (&*literal, ty) {
                 // As a literal it would be held to its column's precision, even if no row is written.
                 (Value::Text(_), Type::Numeric(_)) => return None,
-                (Value::Text(text), _) if ty != Type::Text => *literal = parse_text(text, ty, locale).ok()?,
+                (Value::Text(text), _) if ty != Type::Text => {
+                    *literal = parse_text(text, ty, locale).and_then(|value| bounded(value, ty, locale)).ok()?
+                }
                 _ => {}
             }
         }

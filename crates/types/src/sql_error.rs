@@ -67,6 +67,11 @@ impl SqlError {
         matches!(self.cause, ErrorCause::Raised | ErrorCause::Certain)
     }
 
+    /// Whether the node itself has had an error with this code. A function may raise any code, which must steer nothing.
+    pub fn is_own(&self, state: SqlState) -> bool {
+        self.state == state && self.cause == ErrorCause::Unmarked
+    }
+
     pub fn with_detail(self, detail: impl Into<Box<str>>) -> SqlError {
         SqlError { detail: Some(detail.into()), ..self }
     }

@@ -64,6 +64,14 @@ impl<'a> Array<'a> {
         Array { dimensions: if elements.is_empty() { Vec::new() } else { vec![dimension] }, elements }
     }
 
+    /// A stored array of one dimension, whose elements are all NULL.
+    pub fn of_nulls(dimension: Dimension) -> Value {
+        let mut null = Vec::new();
+        Field::Null.encode(&mut null);
+        let length = dimension.length as usize;
+        Value::Bytes([header(&[dimension][..length.min(1)]), null.repeat(length)].concat())
+    }
+
     pub fn decode(value: impl Into<Field<'a>>) -> SqlResult<Array<'a>> {
         let (dimensions, mut cursor) = open(value)?;
         check_elements(dimensions.iter().fold(1, |count, it| count.saturating_mul(it.length as usize)))?;

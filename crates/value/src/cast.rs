@@ -78,6 +78,11 @@ pub fn cannot_cast(from: Type, to: Type) -> SqlError {
     SqlError::new(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}"))
 }
 
+/// Fits a parameter's value to the length, or the precision and scale, that it has from a domain.
+pub fn bounded(value: Value, ty: Type, locale: &Locale) -> SqlResult<Value> {
+    if unbounded(ty) == ty { Ok(value) } else { cast(value, unbounded(ty), ty, Coercion::Assignment, locale) }
+}
+
 /// Converts `value`, and fits it to the length, or the precision and scale, of `to`.
 pub fn cast(value: Value, from: Type, to: Type, coercion: Coercion, locale: &Locale) -> SqlResult<Value> {
     if !can_cast(from, to, coercion) {

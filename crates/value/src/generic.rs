@@ -5,7 +5,7 @@ use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{SqlResult, Type, Value};
 
-use crate::array::Array;
+use crate::array::{Array, open};
 use crate::cast::output;
 use crate::compare::Comparison;
 use crate::error::{check_length, mistyped};
@@ -110,13 +110,16 @@ impl Generic {
                     wanted.iter().any(is_held)
                 })
             }
-            (Generic::Cardinality, _) => Value::Int(array(0)?.elements.len() as i64),
-            (Generic::ArrayDimensions, _) => match array(0)?.dimensions.len() {
+            (Generic::Cardinality, _) => {
+                let lengths = open(&values[0])?.0.into_iter().map(|it| i64::from(it.length));
+                Value::Int(lengths.reduce(|product, length| product * length).unwrap_or(0))
+            }
+            (Generic::ArrayDimensions, _) => match open(&values[0])?.0.len() {
                 0 => Value::Null,
                 count => Value::Int(count as i64),
             },
             (Generic::ArrayLength | Generic::ArrayLower | Generic::ArrayUpper, [_, Value::Int(number)]) => {
-                match (array(0)?.dimensions.get((number - 1) as usize), self) {
+                match (open(&values[0])?.0.get((number - 1) as usize), self) {
                     (None, _) => Value::Null,
                     (Some(dimension), Generic::ArrayLength) => Value::Int(dimension.length.into()),
                     (Some(dimension), Generic::ArrayLower) => Value::Int(dimension.lower.into()),

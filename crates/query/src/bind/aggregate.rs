@@ -4,6 +4,7 @@
 //! count, by the formulas that PostgreSQL uses, and so have its digits.
 
 use std::cmp::Ordering;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::Column;
@@ -11,8 +12,10 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::functions_aggregate::{bit_and_or_xor, bool_and_or, count, min_max, string_agg, sum};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit, when};
+use freshet_sql::routines::{is_subquery, is_variable};
 use freshet_sql::scalar;
 use freshet_sql::scalar::Purpose;
+use freshet_sql::syntax::walk;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
@@ -42,6 +45,7 @@ use crate::functions::sliding::{retracts, sliding};
 const NUMERIC: Type = Type::Numeric(None);
 
 pub const IN_AGGREGATE: &str = "aggregate functions";
+const OF_OUTER_COLUMN: &str = "aggregating an outer query's column";
 
 pub const COLLECTING: [&str; 5] = ["array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg"];
 
@@ -84,11 +88,37 @@ impl Feed {
             exprs.clone().any(|expr| matches!(expr.exists(|part| Ok(columns_used(part).iter().any(wanted))), Ok(true)))
         };
         let is_outer = names(&|_| true) && !names(&|id| own.iter().any(|column| column.id == *id));
-        refuse(self.window.is_none() && is_outer, "aggregating an outer query's column")
+        refuse(self.window.is_none() && is_outer, OF_OUTER_COLUMN)
     }
 }
 
 impl Binder<'_> {
+    /// [`Feed::check_is_own`], for the call as it is written. Binding drops a column that an inlined function ignores.
+    fn names_only_outer_columns(&self, call: &ast::Function) -> bool {
+        let mut has_outer = false;
+        let find_other = |expr: &ast::Expr| {
+            let path = match expr {
+                ast::Expr::Identifier(name) => std::slice::from_ref(name),
+                ast::Expr::CompoundIdentifier(path) => path,
+                _ if is_subquery(expr) => return ControlFlow::Break(()),
+                _ => return ControlFlow::Continue(()),
+            };
+            match self.column(path) {
+                _ if is_variable(path) => return ControlFlow::Break(()),
+                Ok(Typed { expr: Expr::OuterReferenceColumn(..), .. }) => has_outer = true,
+                _ => return ControlFlow::Break(()),
+            }
+            ControlFlow::Continue(())
+        };
+        let has_star = |list: &ast::FunctionArgumentList| {
+            list.args.iter().any(|it| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_))))
+        };
+        self.scopes.len() > 1
+            && !matches!(&call.args, ast::FunctionArguments::List(list) if has_star(list))
+            && walk::visit_expressions(call, find_other).is_continue()
+            && has_outer
+    }
+
     /// `None` for a scalar function.
     pub fn call(&mut self, call: &ast::Function) -> SqlResult<Option<Typed>> {
         let Some(name) = scalar::name_in_schema(&call.name, PG_CATALOG) else { return Ok(None) };
@@ -131,6 +161,7 @@ impl Binder<'_> {
             (Clause::Rows(clause), None) => return Err(misplaced(clause)),
             (_, None) => Clause::Rows(IN_AGGREGATE),
         };
+        refuse(call.over.is_none() && self.names_only_outer_columns(call), OF_OUTER_COLUMN)?;
         self.in_clause(inner, |binder| {
             let window = call.over.as_ref().map(|over| binder.window(over)).transpose()?;
             if !is_aggregate && let Some(window) = window {

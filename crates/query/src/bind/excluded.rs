@@ -40,9 +40,9 @@ impl Binder<'_> {
         self.context.frame.depth > 0 || !self.views.is_empty()
     }
 
-    /// Fails if a function's `*` or `table.*` among `items` stands for an excluded column on the source.
+    /// Fails if a function's `*` or `table.*` among `items` stands for an excluded column on the source. Counts a client's.
     pub fn check_star(&mut self, items: &[SelectItem], table: Option<&Reference<'_>>) -> SqlResult<()> {
-        if self.context.frame.depth == 0 || self.unread_outputs == Some(items.as_ptr().addr()) {
+        if self.excluded_columns.is_empty() || self.unread_outputs == Some(items.as_ptr().addr()) {
             return Ok(());
         }
         let is_covered = |column: &Attribute| {
@@ -51,7 +51,11 @@ impl Binder<'_> {
         let (depth, _) = self.columns_of_star(table)?;
         let columns = &self.scopes[self.scopes.len() - 1 - depth].attributes;
         let is_partial = columns.iter().any(|column| column.lacks_sibling && is_covered(column));
-        refuse(is_partial, "* or a table's row type in a function, beside an excluded column,")
+        self.partial_stars += usize::from(is_partial);
+        refuse(
+            is_partial && self.context.frame.depth > 0,
+            "* or a table's row type in a function, beside an excluded column,",
+        )
     }
 
     /// Takes the subquery of an EXISTS, whose `*` stands for nothing unless another clause uses it.

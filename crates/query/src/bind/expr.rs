@@ -3,7 +3,7 @@
 
 use datafusion::logical_expr::Expr;
 use freshet_sql::namespace::SearchPath;
-use freshet_sql::routines::Caller;
+use freshet_sql::routines::{Caller, is_named_as_system_column};
 use freshet_sql::scalar::{self, Purpose, comparison_type};
 use freshet_sql::statement::Context;
 use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
@@ -270,6 +270,9 @@ impl Binder<'_> {
 
     fn resolve(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         match expr {
+            ast::Expr::Identifier(name) if is_named_as_system_column(name) && self.sees_stored_table() => {
+                Err(SqlError::unsupported(format_args!("a variable named {name}, as a table's system column is,")))
+            }
             ast::Expr::Identifier(name) if self.is_only_variable(std::slice::from_ref(name)) => Ok(None),
             ast::Expr::CompoundIdentifier(path) if self.is_only_variable(path) => Ok(None),
             ast::Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),

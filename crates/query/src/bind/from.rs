@@ -99,7 +99,12 @@ impl Binder<'_> {
             } if with_hints.is_empty() => {
                 let table = Reference::within(name, self.context.database_name())?;
                 let relation = match table.schema {
-                    None if let Some(relation) = self.common_table(&table.table)? => relation.named(None, &table.table),
+                    None if let Some(relation) = self.common_table(&table.table)? => {
+                        // Any star so far may have been in its query.
+                        check_alias(alias.as_ref(), self.partial_stars > 0)?;
+                        self.partial_stars += usize::from(self.partial_stars > 0);
+                        relation.named(None, &table.table)
+                    }
                     _ => {
                         let Allowed { found, readable, policy } = self.find(&table)?;
                         match found {
@@ -121,16 +126,17 @@ impl Binder<'_> {
                 relation.aliased(alias.as_ref())
             }
             TableFactor::Derived { subquery, alias, sample: None, .. } => {
-                let relation = self.query(subquery)?;
+                let (stars_before, relation) = (self.partial_stars, self.query(subquery)?);
+                check_alias(alias.as_ref(), self.partial_stars > stars_before)?;
                 self.empty_tables.extend(
                     alias.iter().filter(|_| relation.attributes.is_empty()).map(|it| super::identifier(&it.name)),
                 );
                 self.renumber(relation)?.aliased(alias.as_ref())
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
-                let excluded_before = self.excluded_columns.len();
+                let gaps_before = self.excluded_columns.len() + self.partial_stars;
                 let mut joined = self.joined(table_with_joins, lateral_scopes)?;
-                check_alias(alias.as_ref(), self.excluded_columns.len() > excluded_before)?;
+                check_alias(alias.as_ref(), self.excluded_columns.len() + self.partial_stars > gaps_before)?;
                 joined.attributes.retain(|column| alias.is_none() || !column.is_later);
                 // The whole row of a join is a record.
                 for column in joined.attributes.iter_mut().filter(|_| alias.is_some()) {

@@ -121,6 +121,8 @@ struct Binder<'a> {
     unlisted_tables: usize,
     /// The [excluded] columns of the tables so far, once for each time that its table is named.
     excluded_columns: Vec<String>,
+    /// How many stars so far may stand for fewer columns than on the source.
+    partial_stars: usize,
     /// The source's own text has read a table whose every column is excluded.
     has_read_columnless_table: bool,
     /// The address of the last EXISTS's select list in its syntax tree, if nothing reads that list.
@@ -212,6 +214,7 @@ impl<'a> Binder<'a> {
             depth,
             unlisted_tables: 0,
             excluded_columns: Vec::new(),
+            partial_stars: 0,
             has_read_columnless_table: false,
             unread_outputs: None,
             is_table: false,

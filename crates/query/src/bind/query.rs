@@ -17,6 +17,7 @@ use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
 use super::domain::is_correlated;
 use super::effects::{check_acts_for_all, cut, hold, hold_all, may_guard};
+use super::excluded::check_alias;
 use super::failures::has_effects;
 use super::limits::QUERY_DEPTH;
 use super::order::named_output;
@@ -137,10 +138,11 @@ impl Binder<'_> {
                 let message = format!("WITH query name \"{name}\" specified more than once");
                 return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
             }
-            let before = self.calls;
+            let (before, stars_before) = (self.calls, self.partial_stars);
             let recursive = if with.recursive { self.recursive(cte)? } else { None };
             let is_recursive = recursive.is_some();
             let relation = recursive.map_or_else(|| self.query(&cte.query), Ok)?.aliased(Some(&cte.alias))?;
+            check_alias(Some(&cte.alias), self.partial_stars > stars_before)?;
             let relation = Relation { plan: share(self.unnest(relation.plan)?)?, ..relation };
             let is_materialized = match cte.materialized {
                 _ if self.calls.volatile > before.volatile => true,

@@ -5,6 +5,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, exists, lit, when};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
+use freshet_sql::routines::hides_table;
 use freshet_sql::scalar::{Purpose, RowShape, check_overloads, name_in_schema, row_fields};
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlResult, Type};
@@ -75,7 +76,9 @@ impl Binder<'_> {
             }
             _ => return None,
         };
-        attributes().any(|column| column.table == Some(identifier(name))).then_some(name)
+        let is_star = matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
+        let is_table = attributes().any(|column| column.table == Some(identifier(name)));
+        (is_table && !hides_table(name, is_star, &self.parameter_types)).then_some(name)
     }
 
     /// `None` unless it is a row.

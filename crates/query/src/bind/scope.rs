@@ -125,6 +125,13 @@ impl Binder<'_> {
             }
     }
 
+    /// Whether a name could mean a column of a stored table.
+    pub fn sees_stored_table(&self) -> bool {
+        let columns = self.scopes.iter().flat_map(|scope| &scope.attributes).filter(|it| it.field_name.is_none());
+        let mut tables = columns.filter_map(|column| column.row_type.as_ref());
+        tables.any(|name| matches!(self.view.table(&name.spelled()), Ok(Some(table)) if table.view.is_none()))
+    }
+
     /// What `table.*` or `*` stands for, and how many levels out the query is that has the table.
     pub fn columns_of_star(&self, table: Option<&Reference<'_>>) -> SqlResult<(usize, Vec<&Attribute>)> {
         // A table that has no columns is in no scope, and still hides an outer one.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::{SortExpr, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
+use freshet_sql::routines::fields_of_star;
 use freshet_sql::scalar::{Purpose, alias_name, output_name_given};
 use freshet_sql::statement::check_width;
 use freshet_types::{SqlError, SqlResult, Type};
@@ -192,6 +193,10 @@ impl Binder<'_> {
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
                     if plain(options) =>
                 {
+                    if let Some(fields) = self.fields_of_variable(table)? {
+                        values.extend(fields);
+                        continue;
+                    }
                     self.check_star(items, Some(&Reference::of(table)?))?;
                     values.extend(self.expand(Some(&Reference::of(table)?))?);
                     continue;
@@ -212,6 +217,13 @@ impl Binder<'_> {
         }
         check_width(values.len())?;
         Ok(Outputs { shown: values.len(), values, untyped, held })
+    }
+
+    /// What `name.*` stands for, if it means a variable of the enclosing function.
+    fn fields_of_variable(&mut self, name: &ast::ObjectName) -> SqlResult<Option<Vec<(String, Typed)>>> {
+        let has_table = !self.columns_of_star(Some(&Reference::of(name)?))?.1.is_empty();
+        let Some(fields) = fields_of_star(name, &self.parameter_types, has_table)? else { return Ok(None) };
+        fields.into_iter().map(|(name, field)| Ok((name, self.expr(&field)?))).collect::<SqlResult<_>>().map(Some)
     }
 
     fn expand(&mut self, table: Option<&Reference<'_>>) -> SqlResult<Vec<(String, Typed)>> {

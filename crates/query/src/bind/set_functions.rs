@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use datafusion::common::{NullHandling, UnnestOptions};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use freshet_sql::error::syntax_error;
-use freshet_sql::scalar::{SetColumn, check_overloads, name_in_schema, set_columns, type_of};
+use freshet_sql::scalar::{SetColumn, check_overloads, may_be_written, name_in_schema, set_columns, type_of};
 use freshet_sql::syntax::walk;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, Type};
@@ -47,7 +47,7 @@ impl<'a> TableCall<'a> {
             | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
                 let refuse = || SqlError::unsupported(format_args!("{name}() in FROM"));
                 (
-                    name_in_schema(name, PG_CATALOG).ok_or_else(refuse)?.into(),
+                    name_in_schema(name, PG_CATALOG).filter(|name| may_be_written(name)).ok_or_else(refuse)?.into(),
                     positional(args)?,
                     *with_ordinality,
                     alias,

@@ -24,19 +24,16 @@ const CALLED_CASTS: [Type; 9] =
     [Type::Date, Type::Text, Type::Int2, Type::Int4, Type::Int8, Type::Float4, Type::Float8, Type::Inet, Type::Cidr];
 const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
 
-/// The binder's own helpers that stand in texts which we write. Each checks its arguments, and needs no grant.
-const WRITTEN_HELPERS: [&str; 6] = [
-    "partition ancestors",
-    "sees objects of",
-    "sequence is called",
-    "sequence value",
-    "token types",
-    "zone of a writer",
-];
+/// The helpers that the parser puts in the place of some calls, in any statement.
+const HELPERS_IN_STATEMENTS: [&str; 2] = ["partition ancestors", "token types"];
+/// The helpers that a node puts in the text of a view or a generated column.
+const HELPERS_IN_DEFINITIONS: [&str; 4] =
+    ["sees objects of", "sequence is called", "sequence value", "zone of a writer"];
 
 /// Whether a statement may call a function by this name. Operators and helpers lie in the same tables, under names that are no words.
-fn may_be_written(name: &str) -> bool {
-    name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(&byte)) || WRITTEN_HELPERS.contains(&name)
+pub fn may_be_written(name: &str) -> bool {
+    name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(&byte))
+        || HELPERS_IN_STATEMENTS.contains(&name)
 }
 
 impl Binder<'_> {
@@ -45,11 +42,14 @@ impl Binder<'_> {
             return Ok(value);
         }
         let refuse = || SqlError::unsupported(format_args!("this call of {}", call.name));
+        let is_printed = self.caller.is_some_and(|caller| caller.is_printed);
         let name = name_in_schema(&call.name, PG_CATALOG)
             .or_else(|| {
                 name_in_schema(&call.name, INFORMATION_SCHEMA).map(|name| format!("{INFORMATION_SCHEMA}.{name}").into())
             })
-            .filter(|name| call.over.is_none() && may_be_written(name))
+            .filter(|name| {
+                call.over.is_none() && (may_be_written(name) || is_printed && HELPERS_IN_DEFINITIONS.contains(&&**name))
+            })
             .ok_or_else(refuse)?;
         if AGGREGATES.contains(&&*name) {
             return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate functions are not allowed here"));

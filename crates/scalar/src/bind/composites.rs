@@ -81,6 +81,7 @@ impl Binder<'_> {
         let mut shape = None;
         self.resolver.as_mut()?(Asked::Row(alias, &mut shape), self.depth, &mut self.parameters).ok()?;
         let RowShape { type_name, columns, is_stored, may_be_missing } = shape?;
+        let is_record = type_name.is_none();
         let names = match type_name.map(|name| name.spelled().to_string()) {
             Some(own) if own == table.name => columns,
             // A child has its parent's columns by their names.
@@ -93,12 +94,15 @@ impl Binder<'_> {
             return None;
         }
         let mut fields = Vec::new();
-        for (name, column) in names.iter().zip(&table.columns) {
+        for (name, Member { of, .. }) in names.iter().zip(members_of(ty)?) {
             let path =
                 [Ident { span: sqlparser::tokenizer::Span::empty(), ..alias.clone() }, Ident::with_quote('"', name)];
             let field = Asked::Node(&ast::Expr::CompoundIdentifier(path.into()));
             let field = self.resolver.as_mut()?(field, self.depth, &mut self.parameters).ok()?;
-            fields.push(field.filter(|it| it.ty == Some(column.ty))?);
+            // A record is cast to the row's type, and nothing here would check a domain.
+            let is_checked = |it: &Typed| of.facts.declared == Declared::Base || it.declared == of.facts.declared;
+            let field = field.filter(|it| it.ty == Some(of.ty) && (!is_record || is_checked(it)))?;
+            fields.push(if is_record { self.fitted(field, &of).ok()? } else { field });
         }
         if !may_be_missing {
             return self.composite(fields, ty).ok();
@@ -117,6 +121,10 @@ impl Binder<'_> {
             (Limit::Modifier(modifier), _) => Some(*modifier),
             (Limit::OfColumn(column), Some(context)) if context.frame.calls.is_some() => {
                 context.runtime.planner.column_types().modifier(column, context)?
+            }
+            // A plan by row has no statement while it is bound, so the function must be called.
+            (Limit::OfColumn(_), _) if !self.inlined.is_empty() => {
+                return Err(SqlError::unsupported("a cast to this row here"));
             }
             // With no statement it is bound only to learn its types.
             (Limit::OfColumn(_) | Limit::None, _) => None,

@@ -151,6 +151,7 @@ impl Binder<'_> {
             ast::Expr::CompoundIdentifier(path)
                 if let [table, function] = &path[..]
                     && error.state == SqlState::UNDEFINED_COLUMN
+                    && let function = ast::Ident::with_quote('"', identifier(function))
                     && self.calls_source(&function.clone().into()) =>
             {
                 self.bind(&parse_expression(&format!("{function}({table}.*)"))?)

@@ -29,6 +29,7 @@ mod zoned_times;
 use std::borrow::Cow;
 use std::sync::Arc;
 
+pub use calls::may_be_written;
 pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
 pub use domains::check_literal_of;
 use freshet_context::namespace::{PG_CATALOG, Reference, SearchPath};

@@ -25,8 +25,8 @@ use super::oids::name_bytes_max;
 use super::{Binder, Denial, Typed, system_type};
 use crate::routines::{
     Argument, Caller, Choice, Descriptor, Member, Origin, Returned, RoutineCall, RoutineUse, Shape, Types, candidates,
-    choose, choose_beside_built_in, ignores_a_parameter, is_polymorphic, is_polymorphic_array, is_printed_alike,
-    may_reach_further, members_of, names_built_in, parse_expression, record_type, row_tables,
+    choose, choose_beside_built_in, hides_table, ignores_a_parameter, is_polymorphic, is_polymorphic_array,
+    is_printed_alike, may_reach_further, members_of, names_built_in, parse_expression, record_type, row_tables,
 };
 use crate::{Expr, Volatility, identifier, type_of};
 
@@ -59,7 +59,7 @@ impl<'a> Binder<'a> {
     pub fn calls_source(&self, name: &ObjectName) -> bool {
         let Some(last) = name.0.last().and_then(|part| part.as_ident()) else { return false };
         let Some(entry) = self.locale.overrides.routines_named(&identifier(last)).next() else { return false };
-        if name.0.len() == 1 && last.quote_style.is_none() && is_syntax(&identifier(last), self.locale) {
+        if self.is_syntax(name) {
             return false;
         }
         let Some((caller, name)) = self.caller.and_then(|it| Some((it, reference(name, it).ok()?))) else {
@@ -67,6 +67,12 @@ impl<'a> Binder<'a> {
         };
         let may_be_built_in = entry.has_built_in_namesake && name.schema.as_deref().is_none_or(|it| it == PG_CATALOG);
         !may_be_built_in && !caller.entries(&name).is_empty()
+    }
+
+    /// Whether PostgreSQL's grammar reads a call by this name itself, so that no search path has a say.
+    fn is_syntax(&self, name: &ObjectName) -> bool {
+        matches!(&name.0[..], [ast::ObjectNamePart::Identifier(word)]
+            if word.quote_style.is_none() && is_syntax(&identifier(word), self.locale))
     }
 
     fn caller(&self, name: &ObjectName) -> SqlResult<Caller<'a>> {
@@ -104,6 +110,9 @@ impl<'a> Binder<'a> {
         arguments: &[Typed],
         refusal: SqlError,
     ) -> SqlResult<Option<Typed>> {
+        if self.is_syntax(&call.name) {
+            return Ok(None);
+        }
         // The source prints a function of its own behind its schema, unless that is `pg_catalog`.
         if let Some(caller) = self.caller.filter(|caller| caller.is_printed)
             && caller.entries(&reference(&call.name, caller)?).is_empty()
@@ -320,6 +329,9 @@ impl<'a> Binder<'a> {
             }
             _ => return Err(SqlError::unsupported(format_args!("the argument {value}"))),
         };
+        if hides_table(table, matches!(value, FunctionArgExpr::QualifiedWildcard(_)), &self.parameters) {
+            return Err(error);
+        }
         let mut rows = Vec::<Typed>::new();
         for routine in candidates {
             let types = Types { routine, view: Some(caller.view), given: &[], polymorphism: Default::default() };
@@ -422,6 +434,12 @@ impl<'a> Binder<'a> {
         let takes_collation = of.facts.collation.is_some() && value.declared != declared;
         let is_explicit = matches!(value.collation, Derivation::Explicit(_));
         let collation = if takes_collation && !is_explicit { of.collation() } else { value.collation.clone() };
+        // A parameter that takes a domain has that domain's bounds in all its uses. It is fitted when it is bound.
+        if let Typed { expr: Expr::Parameter(index), ty: None, .. } = value
+            && ty != unbounded(ty)
+        {
+            self.parameters[index].get_or_insert(ty);
+        }
         let expr = match value.ty {
             // It is the same type, of which we now know the fields.
             Some(own @ Type::Opaque(_)) if own != ty && type_oid(own) == type_oid(ty) => {

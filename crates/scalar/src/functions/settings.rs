@@ -81,7 +81,11 @@ fn change(a: Arguments<'_>) -> SqlResult<Value> {
     let bytes: usize = changes.iter().filter_map(|change| change.value.as_ref()).map(String::len).sum();
     let settings =
         a.context.session.settings.as_ref().filter(|_| changes.len() < CHANGES_MAX && bytes < CHANGED_BYTES_MAX);
-    let shown = settings.ok_or_else(|| SqlError::unsupported("set_config here"))?.checked(&name, value)?;
+    let settings = settings.ok_or_else(|| SqlError::unsupported("set_config here"))?;
+    let shown = settings.checked(&name, value)?;
+    if name.contains('.') {
+        settings.note_set(&name)?;
+    }
     changes.push(SettingChange { name, value: value.map(str::to_owned), is_local: a.values[2] == Value::Bool(true) });
     text(shown)
 }

@@ -13,6 +13,7 @@ use freshet_types::routine::{Routine, RoutineEntry};
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName};
 use freshet_value::locale::Locale;
 
+use super::sql_body::ignores_a_parameter;
 use crate::{Function, Volatility};
 
 /// Where a call stands.
@@ -128,6 +129,11 @@ impl RoutineUse {
     /// `remove_unused_subquery_outputs` has it. Views rely on that for functions that guard them.
     pub fn must_run(&self) -> bool {
         self.chosen.volatility == 'v'
+    }
+
+    /// Whether the call loses an argument, and with it any column in that, once it is inlined.
+    pub fn may_drop_argument(&self, locale: &Locale) -> bool {
+        ignores_a_parameter(&self.chosen, locale.conventions)
     }
 
     /// Whether the call may fail for one session and not for another, and so guard its query. It is

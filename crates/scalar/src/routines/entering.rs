@@ -97,6 +97,10 @@ fn set(name: &str, value: &str, context: &mut Context) -> SqlResult<()> {
         name => shown(name, value),
     };
     if let Some(outer) = context.session.settings.as_ref().filter(|_| name.contains('.')) {
+        // A brief call may be only a planner's trial, of which the session must keep no trace.
+        if context.frame.calls.is_some() && outer.get(name).is_none() {
+            context.frame.check_may_be_long()?;
+        }
         outer.note_set(name)?;
     }
     context.session.settings =

@@ -61,6 +61,12 @@ pub fn may_drop_operand(query: &ast::Query, is_simple: bool) -> bool {
             is_folded(right) && !is_folded(left)
         }
         Expr::BinaryOp { left, right, .. } => is_null(left) || is_null(right),
+        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) => {
+            let takes_nulls = name_in_schema(name, PG_CATALOG).is_some_and(|it| it == "coalesce" || it == "nullif");
+            let is_null =
+                |it: &FunctionArg| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) if is_null(it));
+            !takes_nulls && built_in_volatility(name).is_some() && list.args.iter().any(is_null)
+        }
         _ => false,
     })
 }

@@ -10,8 +10,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::Conventions;
 use sqlparser::ast::{self, SelectItem};
 
-use super::types::may_be_row;
-use super::variables::{Meaning, Precedence, check_whole_variables, mark, parameter_of};
+use super::variables::{Meaning, Precedence, mark, mark_stars, parameter_of};
 
 /// Parses a statement that must only read.
 pub fn parse_read(text: &str) -> SqlResult<ast::Query> {
@@ -65,21 +64,23 @@ pub fn queries(routine: &Routine, conventions: Conventions) -> SqlResult<Vec<ast
     }
     // The source prints a body in the standard's form with these very words.
     let body = body.strip_prefix("BEGIN ATOMIC").and_then(|it| it.strip_suffix("END")).unwrap_or(&body);
+    if routine.inputs().any(|it| it.name.starts_with('$')) {
+        return Err(SqlError::unsupported("a parameter whose name begins with $"));
+    }
+    let whole = |path: &[String]| parameter(routine, path).filter(|it| it.parts == path.len());
     let parse = |text: &str| {
         let mut query = match text.strip_prefix("RETURN") {
             Some(value) => parse_read(&format!("SELECT {value}"))?,
             None => parse_read(text)?,
         };
-        let is_row = |name: &String| routine.inputs().any(|it| it.name == *name && may_be_row(routine, it.type_oid));
-        check_whole_variables(&query, Precedence::Column, is_row)?;
         if routine.has_standard_body() {
             // PostgreSQL's `get_parameter` prints `function.parameter`, even beside a table of that
             // name. It prints the bare name only where no table is in sight.
-            let whole = |path: &[String]| parameter(routine, path).filter(|it| it.parts == path.len());
             mark(&mut query, Precedence::Unknown, whole);
             mark(&mut query, Precedence::Column, |path| whole(path).filter(|it| it.parts == 1));
         } else {
             mark(&mut query, Precedence::Column, |path| parameter(routine, path));
+            mark_stars(&mut query, Precedence::Column, |path| Some(whole(path)?.parameter));
         }
         Ok(query)
     };

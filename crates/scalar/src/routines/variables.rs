@@ -7,9 +7,10 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
+use freshet_syntax::error::ambiguous_column;
 use freshet_syntax::walk;
 use freshet_types::{Interned, OpaqueType, SqlError, SqlResult, Type};
-use freshet_value::composite::built_in_name;
+use freshet_value::composite::{built_in_name, fields_of};
 use sqlparser::ast::{self, Ident};
 use sqlparser::tokenizer::{Location, Span};
 
@@ -62,11 +63,8 @@ impl Variable<'_> {
             ast::Expr::CompoundIdentifier(path) => path,
             _ => return None,
         };
-        let at = path.iter().position(|part| part.span.start.line == MARKED_LINE)?;
-        let Span { start, end } = path[at].span;
-        let precedence =
-            [Precedence::Column, Precedence::Variable, Precedence::Error, Precedence::Unknown][end.column as usize];
-        Some(Variable { parameter: start.column as usize, precedence, fields: &path[at + 1..] })
+        let (at, (parameter, precedence)) = path.iter().enumerate().find_map(|(at, it)| Some((at, mark_of(it)?)))?;
+        Some(Variable { parameter, precedence, fields: &path[at + 1..] })
     }
 }
 
@@ -94,96 +92,128 @@ pub fn mark(tree: &mut impl walk::Tree, precedence: Precedence, mut find: impl F
             _ => return ControlFlow::Continue(()),
         };
         if let Some(Meaning { parameter, parts }) = find(&Vec::from_iter(path.iter().map(|it| identifier(it).into()))) {
-            let [start, end] = [parameter as u64, precedence as u64].map(|column| Location::new(MARKED_LINE, column));
-            path[parts - 1].span = Span::new(start, end);
+            path[parts - 1].span = marked(parameter, precedence);
         }
         ControlFlow::Continue(())
     });
 }
 
-/// Refuses `r.*` where `r` means a variable, and a table that goes by the name of a variable which comes before it. Only
-/// names in expressions are [marked](mark), so the binders would take either for the table's whole row.
-pub fn check_whole_variables(
-    query: &ast::Query,
+fn marked(parameter: usize, precedence: Precedence) -> Span {
+    let [start, end] = [parameter as u64, precedence as u64].map(|column| Location::new(MARKED_LINE, column));
+    Span::new(start, end)
+}
+
+/// Has another parameter stand for a marked name that chooses no field.
+pub fn renumber(name: &mut ast::Expr, parameter: usize) {
+    let last = match name {
+        ast::Expr::Identifier(only) => Some(only),
+        ast::Expr::CompoundIdentifier(path) => path.last_mut(),
+        _ => None,
+    };
+    last.expect("it is a name").span.start.column = parameter as u64;
+}
+
+/// Marks the name in each `name.*`, if `find` gives it a parameter. Whether that holds a row is known only at a call.
+pub fn mark_stars(
+    tree: &mut impl walk::Tree,
     precedence: Precedence,
-    is_row: impl Fn(&String) -> bool,
-) -> SqlResult<()> {
-    let mut names = WholeRows::default();
-    let ControlFlow::<Infallible>::Continue(()) = walk::visit(query, &mut names);
-    let comes_first = precedence == Precedence::Variable;
-    let starred = names.starred.iter().filter(|name| comes_first || !names.tables.contains(name));
-    let alone = names.alone.iter().filter(|name| comes_first && names.tables.contains(name));
-    match starred.chain(alone).find(|name| is_row(name)) {
-        Some(name) => {
-            Err(SqlError::unsupported(format_args!("the whole of the variable {name} here"))
-                .with_hint("Name its fields."))
+    mut find: impl FnMut(&[String]) -> Option<usize>,
+) {
+    let mark = |name: &mut ast::ObjectName| {
+        let path = Vec::from_iter(name.0.iter().filter_map(|part| Some(identifier(part.as_ident()?).into())));
+        if let (Some(parameter), Some(ast::ObjectNamePart::Identifier(last))) = (find(&path), name.0.last_mut()) {
+            last.span = marked(parameter, precedence);
         }
-        None => Ok(()),
-    }
+    };
+    let ControlFlow::<Infallible>::Continue(()) = walk::visit_mut(tree, &mut EachStar(mark));
 }
 
-/// The names in a query that may mean whole rows.
-#[derive(Default)]
-struct WholeRows {
-    /// What FROM calls its tables.
-    tables: Vec<String>,
-    /// Those before `.*`.
-    starred: Vec<String>,
-    /// Those that are an expression by themselves.
-    alone: Vec<String>,
-}
+/// Visits the name before each star in a select list, or among the arguments of a call.
+struct EachStar<F>(F);
 
-impl WholeRows {
-    fn note_star(&mut self, name: &ast::ObjectName) {
-        if let [ast::ObjectNamePart::Identifier(name)] = &name.0[..] {
-            self.starred.push(identifier(name).into());
-        }
-    }
-}
-
-impl ast::Visitor for WholeRows {
+impl<F: FnMut(&mut ast::ObjectName)> ast::VisitorMut for EachStar<F> {
     type Break = Infallible;
 
-    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<Infallible> {
-        for item in &select.projection {
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Infallible> {
+        for item in &mut select.projection {
             if let ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _) = item
             {
-                self.note_star(name);
+                self.0(name);
             }
         }
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<Infallible> {
-        use ast::TableFactor::{Derived, Function, NestedJoin, Table, UNNEST};
-        let name = match table {
-            Table { name, alias: None, .. } | Function { name, alias: None, .. } => {
-                name.0.last().and_then(|it| it.as_ident())
-            }
-            Table { alias, .. }
-            | Function { alias, .. }
-            | Derived { alias, .. }
-            | NestedJoin { alias, .. }
-            | UNNEST { alias, .. } => alias.as_ref().map(|alias| &alias.name),
-            _ => None,
-        };
-        self.tables.extend(name.map(|name| identifier(name).into()));
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Infallible> {
-        match expr {
-            ast::Expr::Identifier(name) => self.alone.push(identifier(name).into()),
-            ast::Expr::QualifiedWildcard(name, _) => self.note_star(name),
-            ast::Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) => {
-                for argument in &list.args {
-                    if let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name)) = argument {
-                        self.note_star(name);
-                    }
-                }
-            }
-            _ => {}
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Infallible> {
+        if let ast::Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = expr {
+            self.visit_arguments(&mut list.args);
         }
         ControlFlow::Continue(())
     }
+
+    fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Infallible> {
+        if let ast::TableFactor::Table { args: Some(ast::TableFunctionArgs { args, .. }), .. }
+        | ast::TableFactor::Function { args, .. } = table
+        {
+            self.visit_arguments(args);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl<F: FnMut(&mut ast::ObjectName)> EachStar<F> {
+    fn visit_arguments(&mut self, arguments: &mut [ast::FunctionArg]) {
+        use ast::FunctionArg::{ExprNamed, Named, Unnamed};
+        for Unnamed(value) | Named { arg: value, .. } | ExprNamed { arg: value, .. } in arguments {
+            if let ast::FunctionArgExpr::QualifiedWildcard(name) = value {
+                self.0(name);
+            }
+        }
+    }
+}
+
+/// The fields that `name.*` stands for, each with its name, if it means a variable. The statement's parameters have
+/// these `types`, and `has_table` says whether a table goes by that name. See PostgreSQL's `ExpandColumnRefStar`.
+pub fn fields_of_star(
+    name: &ast::ObjectName,
+    types: &[Option<Type>],
+    has_table: bool,
+) -> SqlResult<Option<Vec<(String, ast::Expr)>>> {
+    let Some(last) = name.0.last().and_then(|part| part.as_ident()) else { return Ok(None) };
+    let Some((parameter, precedence)) = mark_of(last) else { return Ok(None) };
+    let fields = match (fields_at(parameter, types), precedence) {
+        (None, _) => return Ok(None),
+        (_, Precedence::Column) if has_table => return Ok(None),
+        (_, Precedence::Error) if has_table => return Err(ambiguous_column(&format!("{name}.*"))),
+        (Some(fields), _) => fields,
+    };
+    if (1..fields.len()).any(|at| fields[..at].iter().any(|earlier| earlier.0 == fields[at].0)) {
+        return Err(SqlError::unsupported(format_args!("{name}.* of a record whose fields share a name")));
+    }
+    let row = Ident { span: marked(parameter, Precedence::Variable), ..last.clone() };
+    let field = |name: &String| ast::Expr::CompoundIdentifier(vec![row.clone(), Ident::with_quote('"', name)]);
+    Ok(Some(fields.iter().map(|(name, _)| (name.clone(), field(name))).collect()))
+}
+
+/// Whether a variable keeps the argument `name`, or else `name.*`, from meaning the whole row of a table.
+pub fn hides_table(name: &Ident, is_star: bool, types: &[Option<Type>]) -> bool {
+    mark_of(name).is_some_and(|(parameter, precedence)| {
+        precedence != Precedence::Column && (!is_star || fields_at(parameter, types).is_some())
+    })
+}
+
+/// Whether a variable has the name of a column that every table of the source's has, and that replicas lack.
+pub fn is_named_as_system_column(name: &Ident) -> bool {
+    mark_of(name).is_some() && ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"].contains(&&*identifier(name))
+}
+
+fn fields_at(parameter: usize, types: &[Option<Type>]) -> Option<&'static [(String, Type)]> {
+    fields_of((*types.get(parameter)?)?)
+}
+
+/// The parameter and the precedence with which a part of a name has been marked.
+fn mark_of(part: &Ident) -> Option<(usize, Precedence)> {
+    let Span { start, end } = part.span;
+    let all = [Precedence::Column, Precedence::Variable, Precedence::Error, Precedence::Unknown];
+    (start.line == MARKED_LINE).then(|| (start.column as usize, all[end.column as usize]))
 }

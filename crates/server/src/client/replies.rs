@@ -180,10 +180,10 @@ impl Replies {
 
 /// The function that raises this error in PostgreSQL, if drivers go by that to prepare a statement again.
 fn routine_of(error: &SqlError) -> Option<&'static str> {
-    match error.state {
-        SqlState::INVALID_SQL_STATEMENT_NAME => Some("FetchPreparedStatement"),
-        _ => is_change_of_result_type(error).then_some("RevalidateCachedQuery"),
+    if error.is_own(SqlState::INVALID_SQL_STATEMENT_NAME) {
+        return Some("FetchPreparedStatement");
     }
+    is_change_of_result_type(error).then_some("RevalidateCachedQuery")
 }
 
 /// Frames what `body` writes.

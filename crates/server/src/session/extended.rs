@@ -17,6 +17,7 @@ use freshet_sql::syntax::{self, Command, Wording};
 use freshet_sql::system::TypeLookup;
 use freshet_types::database::Isolation;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::bounded;
 use freshet_value::format::oid::parameter_type;
 use freshet_value::format::type_oid;
 use freshet_value::known::built_in;
@@ -295,11 +296,10 @@ impl Session<'_> {
         self.check_new_portal(&name)?;
         let mut parameters = Vec::with_capacity(types.len());
         for (index, (bytes, &ty)) in bind.parameters.zip(types).enumerate() {
-            parameters.push(
-                bytes.map_or(Ok(Value::Null), |bytes| {
-                    parameter_formats.of(index).parse(bytes, ty, &self.context.locale)
-                })?,
-            );
+            parameters.push(bytes.map_or(Ok(Value::Null), |bytes| {
+                let value = parameter_formats.of(index).parse(bytes, ty, &self.context.locale)?;
+                bounded(value, ty, &self.context.locale)
+            })?);
         }
         parameters.extend_from_slice(&statement.literals);
         let codes = if columns.is_some() { bind.result_formats } else { &[] };

@@ -262,8 +262,7 @@ impl<'a> Session<'a> {
 
     async fn fail(&mut self, error: SqlError) -> SqlResult<()> {
         self.record_failure(&error);
-        // A function may raise any code.
-        if error.state == SqlState::CONNECTION_FAILURE && !error.is_the_sources() {
+        if error.is_own(SqlState::CONNECTION_FAILURE) {
             return Err(error);
         }
         self.hold_replies();

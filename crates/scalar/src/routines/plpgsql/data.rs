@@ -1,16 +1,16 @@
 //! The variables of one call.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use freshet_context::Context;
 use freshet_context::memory::{Tally, footprint};
-use freshet_types::row::Field;
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::array::{Array, Dimension, check_elements};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::composite::{compose, field_texts, field_value, fields_of};
 use freshet_value::typing::element_type;
 
 use super::conditions::is_extra_error;
+use super::elements::Elements;
 use super::tree::Place;
 use crate::json_of_fields;
 use crate::routines::assignment::assign;
@@ -18,6 +18,9 @@ use crate::routines::descriptor::{Descriptor, Member, members_of, record_type};
 use crate::routines::domains::Domains;
 use crate::routines::fragment::charge;
 use crate::routines::variables::absent_field;
+
+/// A shorter array is copied sooner than it is taken apart.
+const EXPANDED_BYTES_MIN: usize = 64;
 
 /// What a variable holds, or an expression gives.
 #[derive(Clone, PartialEq)]
@@ -32,9 +35,12 @@ pub enum Datum {
     },
 }
 
-#[derive(Clone)]
 struct Variable {
     datum: Datum,
+    /// The array that it holds, once a statement has needed only a part of that. `None` within if it cannot be expanded.
+    elements: OnceCell<Option<Elements>>,
+    /// Whether an element has been stored since. Then `datum` has only the type, and `elements` has the value.
+    is_changed: bool,
     /// Whether it takes the columns of each row that it is given.
     is_record: bool,
     not_null: bool,
@@ -100,18 +106,25 @@ impl Datum {
 
 impl<'a> Variables<'a> {
     /// What each variable holds.
-    pub fn data(&self) -> impl Iterator<Item = &Datum> {
-        self.all.iter().map(|variable| &variable.datum)
+    pub fn data(&self) -> SqlResult<Vec<Datum>> {
+        (0..self.all.len()).map(|variable| self.datum(variable)).collect()
     }
 
     /// Each is a record with no value, until it is declared.
     pub fn new(names: &'a [String], domains: &'a Domains, context: &'a Context) -> Variables<'a> {
-        Variables { all: vec![Variable::record(); names.len()], names, domains, context, tally: Tally::default() }
+        Variables {
+            all: names.iter().map(|_| Variable::record()).collect(),
+            names,
+            domains,
+            context,
+            tally: Tally::default(),
+        }
     }
 
     /// Makes a variable anew, with the type and the value of `datum`. With none it is a record.
     pub fn declare(&mut self, variable: usize, datum: Option<Datum>) -> SqlResult<()> {
-        let new = datum.map_or_else(Variable::record, |datum| Variable { datum, is_record: false, not_null: false });
+        let new =
+            datum.map_or_else(Variable::record, |datum| Variable { datum, is_record: false, ..Variable::record() });
         let (before, after) = (self.all[variable].datum.bytes(), new.datum.bytes());
         self.all[variable] = new;
         self.account(before, after)
@@ -138,14 +151,38 @@ impl<'a> Variables<'a> {
     }
 
     /// What a variable holds.
-    pub fn datum(&self, variable: usize) -> &Datum {
-        &self.all[variable].datum
+    pub fn datum(&self, variable: usize) -> SqlResult<Datum> {
+        match &self.all[variable] {
+            Variable { datum: Datum::Scalar(of, _), elements, is_changed: true, .. } => {
+                let elements = elements.get().and_then(Option::as_ref).expect("a changed array is expanded");
+                Ok(Datum::Scalar(of.clone(), elements.to_value()?))
+            }
+            Variable { datum, .. } => Ok(datum.clone()),
+        }
+    }
+
+    /// The type of a variable, unless it holds rows.
+    pub fn scalar_type(&self, variable: usize) -> Option<&Descriptor> {
+        if let Datum::Scalar(of, _) = &self.all[variable].datum { Some(of) } else { None }
+    }
+
+    /// The type and the elements of the array that a place holds, if it is worth expanding.
+    pub fn expanded(&self, Place { variable, field }: &Place) -> Option<(&Descriptor, &Elements)> {
+        let Variable { datum: Datum::Scalar(of, value), elements, is_changed, .. } = &self.all[*variable] else {
+            return None;
+        };
+        let is_long = *is_changed || matches!(value, Value::Bytes(bytes) if bytes.len() >= EXPANDED_BYTES_MIN);
+        if field.is_some() || !is_long || element_type(of.ty).is_none() {
+            return None;
+        }
+        // If that fails, the query is given the whole array, which it may never look at.
+        Some((of, elements.get_or_init(|| Elements::of(value, self.context).ok()?).as_ref()?))
     }
 
     /// What a place holds, as a query's parameter.
     pub fn read(&self, Place { variable, field }: &Place) -> SqlResult<(Descriptor, Value)> {
-        match (self.datum(*variable), field) {
-            (datum, None) => self.as_value(datum.clone()),
+        match (&self.all[*variable].datum, field) {
+            (_, None) => self.as_value(self.datum(*variable)?),
             (Datum::Row { columns, .. }, Some(_)) if columns.is_empty() => Err(self.unassigned(*variable)),
             (Datum::Row { columns, values, .. }, Some(field)) if let Some(at) = position(columns, field) => {
                 Ok((columns[at].of.clone(), values.as_ref().map_or(Value::Null, |values| values[at].clone())))
@@ -158,7 +195,7 @@ impl<'a> Variables<'a> {
     /// [`Variables::read`], for a query that only makes JSON of the value. A record then needs no
     /// [type](record_type), which matters where `EXECUTE` makes up its fields' names.
     pub fn read_for_json(&self, place: &Place) -> SqlResult<(Descriptor, Value)> {
-        let (Datum::Row { ty: None, columns, values }, None) = (self.datum(place.variable), &place.field) else {
+        let (Datum::Row { ty: None, columns, values }, None) = (&self.all[place.variable].datum, &place.field) else {
             return self.read(place);
         };
         let json = values.as_ref().map(|values| {
@@ -204,6 +241,7 @@ impl<'a> Variables<'a> {
                 return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
             }
         };
+        (self.all[*variable].elements, self.all[*variable].is_changed) = (OnceCell::new(), false);
         self.account(before, self.all[*variable].datum.bytes())
     }
 
@@ -230,7 +268,7 @@ impl<'a> Variables<'a> {
             values: values.or_else(|| Some(vec![Value::Null; columns.len()])),
         };
         if let [only @ Place { field: None, .. }] = targets
-            && let Datum::Row { .. } = self.datum(only.variable)
+            && self.scalar_type(only.variable).is_none()
         {
             return self.assign(only, row);
         }
@@ -242,22 +280,45 @@ impl<'a> Variables<'a> {
     /// Stores an element of an array of one dimension, which grows to hold it.
     pub fn assign_element(&mut self, target: &Place, subscript: i32, datum: Datum) -> SqlResult<()> {
         let refusal = || SqlError::unsupported("assigning to a part of anything but an array of one dimension");
+        let context = self.context;
+        if let Some(of) = self.type_of_changeable(target) {
+            let value = self.converted(datum, &Descriptor { ty: element_type(of.ty).ok_or_else(refusal)?, ..of })?;
+            return self.change_elements(target.variable, |elements| elements.set(subscript, value, context));
+        }
         let (of, old) = self.read(target)?;
         let value = self.converted(datum, &Descriptor::plain(element_type(of.ty).ok_or_else(refusal)?))?;
-        let old = if old.is_null() { Array::list(Vec::new()) } else { Array::decode(&old)? };
-        let had = match old.dimensions[..] {
-            [] => Dimension { length: 0, lower: subscript },
-            [only] => only,
-            _ => return Err(refusal()),
-        };
-        let lower = had.lower.min(subscript);
-        let length = (had.upper().max(subscript.into()) - i64::from(lower) + 1) as usize;
-        check_elements(length)?;
-        let mut elements = vec![Field::Null; length];
-        elements[(had.lower - lower) as usize..][..old.elements.len()].copy_from_slice(&old.elements);
-        elements[(subscript - lower) as usize] = Field::from(&value);
-        let array = Array { dimensions: vec![Dimension { length: length as i32, lower }], elements }.to_value()?;
-        self.assign(target, Datum::plain(of.ty, array))
+        let mut elements = Elements::of(&old, context)?.ok_or_else(refusal)?;
+        elements.set(subscript, value, context)?;
+        self.assign(target, Datum::plain(of.ty, elements.to_value()?))
+    }
+
+    /// The type of the array in a place, if its elements can be changed where they are. A domain must check the whole.
+    pub fn type_of_changeable(&self, place: &Place) -> Option<Descriptor> {
+        self.expanded(place).map(|(of, _)| of).filter(|of| of.facts.declared == Declared::Base).cloned()
+    }
+
+    /// Stores the elements of `part` in a [changeable](Variables::type_of_changeable) array, each under its own
+    /// subscript. Returns false, and stores nothing, unless `part` has the same type and one dimension.
+    pub fn assign_part(&mut self, target: &Place, part: Datum) -> SqlResult<bool> {
+        let (of, context) = (self.type_of_changeable(target).expect("the caller has asked"), self.context);
+        if !matches!(&part, Datum::Scalar(given, _) if given.ty == of.ty) {
+            return Ok(false);
+        }
+        let Some(part) = Elements::of(&self.converted(part, &of)?, context)? else { return Ok(false) };
+        self.change_elements(target.variable, |elements| elements.set_all(part, context)).map(|()| true)
+    }
+
+    fn change_elements(
+        &mut self,
+        variable: usize,
+        change: impl FnOnce(&mut Elements) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let Variable { datum, elements, is_changed, .. } = &mut self.all[variable];
+        let before = datum.bytes();
+        change(elements.get_mut().and_then(Option::as_mut).expect("the array is expanded"))?;
+        let Datum::Scalar(_, whole) = datum else { unreachable!("an array is no row") };
+        (*whole, *is_changed) = (Value::Null, true);
+        self.account(before, 0)
     }
 
     /// A datum as a value of the type `to`.
@@ -295,7 +356,7 @@ impl<'a> Variables<'a> {
 impl Variable {
     fn record() -> Variable {
         let datum = Datum::Row { ty: None, columns: Arc::default(), values: None };
-        Variable { datum, is_record: true, not_null: false }
+        Variable { datum, elements: OnceCell::new(), is_changed: false, is_record: true, not_null: false }
     }
 }
 

@@ -10,6 +10,8 @@
 mod conditions;
 mod data;
 mod declarations;
+mod elements;
+mod needs;
 mod parser;
 mod run;
 mod scopes;

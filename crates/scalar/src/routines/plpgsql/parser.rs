@@ -386,7 +386,9 @@ impl Parser<'_> {
         let (is_reverse, mut bounds) = (self.tokens.take("reverse"), vec![self.expression(&[".."])]);
         bounds.extend(self.expression_after("..", &["by", "loop"]));
         bounds.extend(self.expression_after("by", &["loop"]));
-        Ok(Iteration::Integers { variable: self.scopes.declare(&name), is_reverse, bounds })
+        let variable = self.scopes.declare(&name);
+        self.scopes.scalars.push(variable);
+        Ok(Iteration::Integers { variable, is_reverse, bounds })
     }
 
     fn raise(&mut self) -> SqlResult<Raise> {

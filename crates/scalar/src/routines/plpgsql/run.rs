@@ -19,6 +19,7 @@ use freshet_value::typing::{element_type, is_collatable};
 use super::conditions;
 use super::data::{Datum, Variables, as_row};
 use super::declarations::{null_of_relation, null_of_type};
+use super::needs::Need;
 use super::tree::{
     Block, Declaration, DeclaredType, Function, Into, Iteration, LOGIN_VARIABLES, Place, Query, Raise, Source,
     Statement,
@@ -185,12 +186,10 @@ impl Call<'_, '_> {
         if *not_null {
             self.variables.forbid_null(*variable);
         }
-        let first = match (default, self.variables.datum(*variable)) {
+        let first = match (default, self.variables.scalar_type(*variable)) {
             (Some(default), _) => self.evaluate(default)?,
             // As in `exec_stmt_block`, a domain has a say in whether a variable may begin as NULL.
-            (None, Datum::Scalar(of, _)) if matches!(of.facts.declared, Declared::Domain(_)) => {
-                Datum::plain(of.ty, Value::Null)
-            }
+            (None, Some(of)) if matches!(of.facts.declared, Declared::Domain(_)) => Datum::plain(of.ty, Value::Null),
             (None, _) => return Ok(()),
         };
         self.variables.assign(&Place { variable: *variable, field: None }, first)
@@ -234,11 +233,14 @@ impl Call<'_, '_> {
             }
             Statement::ReturnNext(value) => self.give(value.as_ref().map(|it| self.evaluate(it)).transpose()?)?,
             Statement::ReturnQuery(source) => self.give_rows(source)?,
+            Statement::Assign { target, subscript: None, value } if self.append(target, value)? => {}
             Statement::Assign { target, subscript: None, value } => {
                 self.variables.assign(target, self.evaluate(value)?)?
             }
             Statement::Assign { target, subscript: Some(subscript), value } => {
-                if element_type(self.variables.read(target)?.0.ty).is_none() {
+                if self.variables.expanded(target).is_none()
+                    && element_type(self.variables.read(target)?.0.ty).is_none()
+                {
                     return Err(SqlError::unsupported("assigning to a part of anything but an array"));
                 }
                 let subscript = self.integer(subscript, "array subscript in assignment must not be null")?;
@@ -268,6 +270,30 @@ impl Call<'_, '_> {
             Statement::Refused(error) => return Err(error.clone()),
         }
         Ok(Flow::Next)
+    }
+
+    /// Runs `a := a || …` on the last element of `a` alone. Returns false if it must be run as any other assignment.
+    fn append(&mut self, target: &Place, value: &Query) -> SqlResult<bool> {
+        let (Some((parameter, name)), Ok(fragment)) = (value.appended_to, &value.fragment) else { return Ok(false) };
+        if value.parameters[parameter] != *target
+            || self.is_overloaded(name)
+            || self.variables.type_of_changeable(target).is_none()
+        {
+            return Ok(false);
+        }
+        let (types, values) = self.parameters(value, Some(parameter))?;
+        let mut answer = match fragment.run(&types, &values, 2, self.context) {
+            // An array of two dimensions may fit only the whole.
+            Err(error) if error.state == SqlState::ARRAY_SUBSCRIPT_ERROR => return Ok(false),
+            answer => answer?,
+        };
+        let [row] = &mut answer.rows[..] else { return Ok(false) };
+        self.variables.assign_part(target, Datum::Scalar(answer.columns[0].of.clone(), row.remove(0)))
+    }
+
+    /// Whether the source has a function of its own by the name of a built-in one. A rival operator is refused anyway.
+    fn is_overloaded(&self, name: &str) -> bool {
+        self.context.locale.overrides.routines_named(name).next().is_some()
     }
 
     fn repeat<'t>(&mut self, own: Option<&str>, over: &Iteration, body: &'t [Statement]) -> SqlResult<Flow<'t>> {
@@ -330,11 +356,13 @@ impl Call<'_, '_> {
     /// Fails if a loop can end only by what happens outside it, while the source would show it later commits. Its
     /// variables are sampled at ever rarer turns, and compared at the next.
     fn check_progress(&self, turn: u64, sample: &mut Option<Vec<Datum>>) -> SqlResult<()> {
-        if sample.take().is_some_and(|before| self.variables.data().eq(&before)) {
+        if let Some(before) = sample.take()
+            && before == self.variables.data()?
+        {
             return Err(cannot_wait());
         }
         let sees_later_commits = self.routine.volatility == 'v' && self.context.session.isolation != "repeatable read";
-        *sample = (turn.is_power_of_two() && sees_later_commits).then(|| self.variables.data().cloned().collect());
+        *sample = (turn.is_power_of_two() && sees_later_commits).then(|| self.variables.data()).transpose()?;
         Ok(())
     }
 
@@ -398,7 +426,7 @@ impl Call<'_, '_> {
         let outputs = Vec::from_iter(outputs.map(|(variable, _)| Place { variable, field: None }));
         let whole = match (value, &outputs[..]) {
             (Some(value), _) => Some(value),
-            (None, [lone]) => Some(self.variables.datum(lone.variable).clone()),
+            (None, [lone]) => Some(self.variables.datum(lone.variable)?),
             (None, _) => None,
         };
         let returned = self.output.returned;
@@ -407,10 +435,23 @@ impl Call<'_, '_> {
             Some(datum) if !returned.is_row => vec![self.variables.as_value(datum)?],
             Some(datum) if datum.is_null() && !self.routine.returns_set => return Ok(()),
             Some(datum) if datum.is_null() => returned.columns.iter().map(|it| (it.of.clone(), Value::Null)).collect(),
-            Some(datum) => as_row(datum)?.into_fields(),
+            Some(datum) => {
+                let fields = as_row(datum)?.into_fields();
+                self.check_structure(fields.iter().map(|(of, _)| of), "returned record type")?;
+                fields
+            }
         };
         let (types, values): (Vec<_>, _) = fields.into_iter().unzip();
         self.output.push(values, &types)
+    }
+
+    /// Fails unless a row has the very types of the result's columns. PostgreSQL's `convert_tuples_by_position` casts none.
+    fn check_structure<'t>(&self, given: impl Iterator<Item = &'t Descriptor>, subject: &str) -> SqlResult<()> {
+        let wanted = self.output.returned.columns.iter().map(|column| type_oid(column.of.ty));
+        if given.map(|it| type_oid(it.ty)).eq(wanted) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::DATATYPE_MISMATCH, format!("{subject} does not match function result type")))
     }
 
     /// All the rows of a query, of which the source acts on each before it computes the next.
@@ -438,13 +479,7 @@ impl Call<'_, '_> {
         };
         let mut answer =
             self.rows_of(source, usize::MAX).map_err(|it| if may_lose_rows(&it) { it.in_doubt() } else { it })?;
-        let wanted = self.output.returned.columns.iter().map(|column| type_oid(column.of.ty));
-        if !answer.types().map(|it| type_oid(it.ty)).eq(wanted) {
-            return Err(SqlError::new(
-                SqlState::DATATYPE_MISMATCH,
-                "structure of query does not match function result type",
-            ));
-        }
+        self.check_structure(answer.types(), "structure of query")?;
         self.row_count.set(answer.rows.len());
         std::mem::take(&mut answer.rows).into_iter().try_for_each(|row| self.output.push(row, answer.types()))?;
         self.set_found(self.row_count.get() > 0)
@@ -530,12 +565,42 @@ impl Call<'_, '_> {
 
     /// Runs `fragment` with the parameters of `query`.
     fn rows_by(&self, fragment: &Fragment, query: &Query, rows_max: usize) -> SqlResult<Rows> {
-        self.check_words(query)?;
-        let parameters = query.parameters.iter().zip(&query.is_for_json).map(|(place, &is_for_json)| {
-            if is_for_json { self.variables.read_for_json(place) } else { self.variables.read(place) }
-        });
-        let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
+        let (types, values) = self.parameters(query, None)?;
         fragment.run(&types, &values, rows_max, self.context)
+    }
+
+    /// The types and values of a query's parameters. The one that is `appended_to` has only its last element.
+    fn parameters(&self, query: &Query, appended_to: Option<usize>) -> SqlResult<(Vec<Descriptor>, Vec<Value>)> {
+        self.check_words(query)?;
+        let (mut types, mut values) = (Vec::with_capacity(query.needs.len()), Vec::with_capacity(query.needs.len()));
+        for (place, need) in query.parameters.iter().zip(&query.needs) {
+            let array = || self.variables.expanded(place);
+            let (of, value) = match need {
+                _ if appended_to == Some(values.len())
+                    && let Some((of, elements)) = array() =>
+                {
+                    (of.clone(), elements.only(elements.upper())?)
+                }
+                Need::Json => self.variables.read_for_json(place)?,
+                Need::Nothing if let Some((of, _)) = array() => (of.clone(), Value::Null),
+                Need::Element(subscript)
+                    if let Some(subscript) = subscript.value(&types, &values)
+                        && let Some((of, elements)) = array() =>
+                {
+                    (of.clone(), elements.only(subscript)?)
+                }
+                Need::Bounds(name)
+                    if let Some((of, elements)) = array()
+                        && !self.is_overloaded(name) =>
+                {
+                    (of.clone(), elements.blank())
+                }
+                _ => self.variables.read(place)?,
+            };
+            types.push(of);
+            values.push(value);
+        }
+        Ok((types, values))
     }
 
     /// Notes that a variable has been given a message in a replica's own words.
@@ -599,7 +664,7 @@ impl Call<'_, '_> {
 
     fn evaluate(&self, query: &Query) -> SqlResult<Datum> {
         if let Some(variable) = query.only_variable {
-            return self.check_words(query).map(|()| self.variables.datum(variable).clone());
+            return self.check_words(query).and_then(|()| self.variables.datum(variable));
         }
         let mut answer = self.rows(query, 2)?;
         // As in `exec_eval_expr`, any other expression is run as a query.

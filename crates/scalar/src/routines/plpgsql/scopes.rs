@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::ops::ControlFlow;
-use std::slice::from_ref;
 
 use freshet_context::namespace::PG_CATALOG;
 use freshet_syntax::names::is_bare_call;
@@ -10,12 +9,13 @@ use freshet_syntax::walk;
 use freshet_types::SqlResult;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, SelectItem, SetExpr};
 
+use super::needs::{Need, appended_to, split_arrays};
 use super::tree::{Place, Query};
 use crate::routines::folding;
 use crate::routines::fragment::Fragment;
 use crate::routines::origin::Origin;
 use crate::routines::sql_body::expression_of;
-use crate::routines::variables::{Meaning, Precedence, Variable, check_whole_variables, mark};
+use crate::routines::variables::{Meaning, Precedence, Variable, mark, mark_stars};
 use crate::{name_in_schema, row_fields, unparenthesized};
 
 /// The blocks and loops around a place in the body, innermost last.
@@ -88,23 +88,13 @@ impl Scopes {
     }
 
     fn parse(&self, text: &str, is_expression: bool) -> Query {
-        let (mut parameters, mut is_for_json, mut only_variable, mut is_row) = (Vec::new(), Vec::new(), None, false);
-        let mut is_simple = false;
-        let checked = |query: ast::Query| {
-            let may_be_row =
-                |name: &String| self.find(from_ref(name)).is_some_and(|it| !self.scalars.contains(&it.variable));
-            check_whole_variables(&query, self.precedence, may_be_row).map(|()| query)
-        };
-        let fragment = (self.parse_statement)(text).and_then(checked).map(|mut query| {
-            mark(&mut query, self.precedence, |path| {
-                let place = self.find(path)?;
-                let parameter = parameters.iter().position(|known| *known == place).unwrap_or(parameters.len());
-                parameters.extend((parameter == parameters.len()).then_some(place));
-                Some(Meaning { parameter, parts: path.len() })
-            });
+        let (mut parameters, mut needs, mut only_variable, mut is_row) = (Vec::new(), Vec::new(), None, false);
+        let (mut appended, mut is_simple) = (None, false);
+        let fragment = (self.parse_statement)(text).map(|mut query| {
             is_simple = folding::is_simple(&query);
-            is_for_json = only_made_json(&query, parameters.len());
+            (parameters, needs) = self.mark_variables(&mut query, is_simple);
             if let Some(expr) = expression_of(&query).filter(|_| is_expression) {
+                appended = appended_to(expr).filter(|_| is_simple);
                 let is_name = match unparenthesized(expr) {
                     ast::Expr::Value(literal) => matches!(literal.value, ast::Value::Placeholder(_)),
                     // The binder knows whether such a word is a keyword, which is never a variable.
@@ -124,7 +114,37 @@ impl Scopes {
             let fragment = if is_expression { Fragment::of_expression } else { Fragment::new };
             Box::new(fragment(query, Origin::Written))
         });
-        Query { fragment, parameters, is_for_json, only_variable, is_row, is_simple }
+        Query { fragment, parameters, needs, appended_to: appended, only_variable, is_row, is_simple }
+    }
+
+    /// Marks the names that may mean variables. Returns what each parameter stands for, and how much of that is needed.
+    fn mark_variables(&self, query: &mut ast::Query, is_simple: bool) -> (Vec<Place>, Vec<Need>) {
+        let (mut places, mut starred) = (Vec::new(), Vec::new());
+        let mut parameter_for = |place: Place| {
+            let parameter = places.iter().position(|known| *known == place).unwrap_or(places.len());
+            places.extend((parameter == places.len()).then_some(place));
+            parameter
+        };
+        mark(query, self.precedence, |path| {
+            Some(Meaning { parameter: parameter_for(self.find(path)?), parts: path.len() })
+        });
+        mark_stars(query, self.precedence, |path| {
+            // A star is looked up as a field would be.
+            let Place { variable, field: Some(_) } = self.find(&[path, &[String::new()]].concat())? else {
+                return None;
+            };
+            starred.push(parameter_for(Place { variable, field: None }));
+            starred.last().copied()
+        });
+        let need = |(at, is_for_json)| if is_for_json && !starred.contains(&at) { Need::Json } else { Need::Whole };
+        let mut needs = Vec::from_iter(only_made_json(query, places.len()).into_iter().enumerate().map(need));
+        // In a query with a table, `use_column` may give a marked name to a column.
+        if self.precedence != Precedence::Column || is_simple {
+            for origin in split_arrays(query, &mut needs) {
+                places.push(places[origin].clone());
+            }
+        }
+        (places, needs)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use freshet_types::{SqlError, SqlResult, SqlState};
 
+use super::needs::Need;
 use crate::routines::fragment::Fragment;
 
 /// The variables that tell a login trigger of its event, and their values.
@@ -27,8 +28,10 @@ pub struct Query {
     pub fragment: SqlResult<Box<Fragment>>,
     /// What each parameter stands for.
     pub parameters: Vec<Place>,
-    /// For each parameter, whether the query does nothing with it but make JSON.
-    pub is_for_json: Vec<bool>,
+    /// How much of each parameter the query needs.
+    pub needs: Vec<Need>,
+    /// The parameter that the expression [appends to](super::needs::appended_to), and by what.
+    pub appended_to: Option<(usize, &'static str)>,
     /// If the expression is only this variable's name.
     pub only_variable: Option<usize>,
     /// Whether it was a row constructor, whose fields are now its columns.

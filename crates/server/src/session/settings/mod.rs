@@ -489,7 +489,9 @@ impl SettingValues for Values {
     }
 
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
-        let settings = Settings(Arc::new(self.clone())).with(name, value)?;
+        // Nothing has been set yet, so the session gets no placeholder.
+        let others = Others { placeholders: Arc::default(), ..self.others.clone() };
+        let settings = Settings(Arc::new(Values { others, ..self.clone() })).with(name, value)?;
         // A default of the source's that is not known here has no value but the one that mends it.
         Ok(settings.check_exists(name).map_or(value.unwrap_or_default(), |()| settings.get(name)).to_owned())
     }

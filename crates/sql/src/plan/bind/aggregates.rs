@@ -40,7 +40,16 @@ impl QueryBinder<'_> {
         Ok(bound)
     }
 
+    /// Binds a call of the aggregate `name`. Its columns tell whose rows it is over, so in a subquery none may be lost.
     pub(super) fn aggregate(&mut self, name: &str, call: &ast::Function) -> SqlResult<Typed> {
+        let (reads, value) = (self.reads.len(), self.own_aggregate(name, call)?);
+        if self.levels.len() > 1 && self.calls_since(reads).any(|it| it.may_drop_argument(&self.context.locale)) {
+            return Err(SqlError::unsupported("an aggregate of a call that ignores an argument here"));
+        }
+        Ok(value)
+    }
+
+    fn own_aggregate(&mut self, name: &str, call: &ast::Function) -> SqlResult<Typed> {
         let refusal = || SqlError::unsupported(format_args!("this call of {name} here"));
         let FunctionArguments::List(list) = &call.args else { return Err(refusal()) };
         let is_plain = call.over.is_none() && call.within_group.is_empty() && call.null_treatment.is_none();

@@ -18,6 +18,7 @@ use crate::plan::order::SortKey;
 use crate::plan::refuse;
 use crate::plan::tree::{Aggregate, Fold, Slot};
 use crate::plan::walk::is_same;
+use crate::routines::hides_table;
 use crate::scalar::{Expr, Purpose, Typed, check_overloads, identifier, is_bare_call, name_in_schema};
 
 pub(super) const COLLECTING: [&str; 6] =
@@ -176,10 +177,11 @@ impl QueryBinder<'_> {
     fn table_named_by<'e>(&self, argument: &'e FunctionArg) -> Option<&'e ast::Ident> {
         match argument {
             FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) if table.0.len() == 1 => {
-                table.0[0].as_ident()
+                table.0[0].as_ident().filter(|name| !hides_table(name, true, &self.parameters))
             }
             FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Identifier(name))) => {
-                (!is_bare_call(name) && !self.may_be_column(&identifier(name))).then_some(name)
+                let is_value = is_bare_call(name) || self.may_be_column(&identifier(name));
+                (!is_value && !hides_table(name, false, &self.parameters)).then_some(name)
             }
             _ => None,
         }

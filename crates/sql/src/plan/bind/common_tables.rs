@@ -87,7 +87,7 @@ impl QueryBinder<'_> {
                 block
             }
         };
-        super::names::rename(&mut items, &definition.alias)?;
+        self.rename(&mut items, &definition.alias)?;
         // PostgreSQL computes all the columns of a materialized query, and one may guard its reader.
         if matches!(admits, Admits::Nothing) {
             let stored = || query.tables.iter().filter(|joined| joined.source.table().is_some());
@@ -117,7 +117,7 @@ impl QueryBinder<'_> {
         }
         let start = self.body(left).and_then(|start| self.settle(start))?;
         let mut items = start.items.clone();
-        super::names::rename(&mut items, &definition.alias)?;
+        self.rename(&mut items, &definition.alias)?;
         let last_row = self.joined(Source::Values(Vec::new()), &mut items)?.slots;
         self.common_tables.push(CommonTable {
             definition: definition.clone(),

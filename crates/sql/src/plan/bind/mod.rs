@@ -71,6 +71,8 @@ struct QueryBinder<'a> {
     /// The slots in the keys of groups and partitions whose equal values can look different.
     inexact_keys: Vec<usize>,
     runs_routines: bool,
+    /// Whether a star so far may stand for fewer columns than on the source.
+    has_partial_star: bool,
     nodes: usize,
 }
 
@@ -120,6 +122,7 @@ pub fn bind(
         changes_settings: false,
         inexact_keys: Vec::new(),
         runs_routines: false,
+        has_partial_star: false,
         nodes: 0,
     };
     let Block { query, items } = binder.settled_query(query)?;

@@ -9,7 +9,7 @@ use crate::namespace::Reference;
 use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::tree::Slot;
-use crate::routines::is_variable;
+use crate::routines::{fields_of_star, is_named_as_system_column, is_variable};
 use crate::scalar::{RowShape, Typed, identifier};
 
 /// What one SELECT has in FROM so far.
@@ -105,7 +105,8 @@ impl QueryBinder<'_> {
 
     /// Whether a name can mean nothing but a variable of the enclosing function.
     pub(super) fn is_only_variable(&self, path: &[ast::Ident]) -> bool {
-        if !is_variable(path) {
+        let has_table = || self.reads.iter().any(|(read, _)| read.table().is_some());
+        if !is_variable(path) || matches!(path, [name] if is_named_as_system_column(name) && has_table()) {
             return false;
         }
         let (first, mut relations) =
@@ -134,12 +135,23 @@ impl QueryBinder<'_> {
         self.may_mean_excluded(name) || columns.any(|column| column.item.name == name)
     }
 
+    /// What `name.*` stands for. The name is a table's, or a variable's of the enclosing function.
+    pub(super) fn named_star(&mut self, name: &ast::ObjectName) -> SqlResult<Vec<Item>> {
+        let table = Reference::of(name)?;
+        let has_table = self.levels.iter().any(|level| level.names.relation(&table).is_some());
+        match fields_of_star(name, &self.parameters, has_table)? {
+            Some(fields) => fields.into_iter().map(|(name, it)| Ok(Item { name, value: self.expr(&it)? })).collect(),
+            None => self.star(Some(&table)),
+        }
+    }
+
     /// What `*`, or `table.*`, stands for.
     pub(super) fn star(&mut self, qualifier: Option<&Reference<'_>>) -> SqlResult<Vec<Item>> {
         let names = &self.levels.last().expect("a star is within a query").names;
         let relation = qualifier.map(|it| names.relation(it).ok_or_else(|| it.not_in_from())).transpose()?;
         let items: Vec<_> = names.columns_of(relation).map(|it| it.used(&mut self.slots)).collect::<SqlResult<_>>()?;
         // The query engine decides whether a function could rest on the columns that it lacks.
+        self.has_partial_star |= self.lacks_a_column();
         let may_be_partial = self.context.frame.depth > 0 && self.lacks_a_column();
         refuse(&[(items.is_empty() || may_be_partial, "this star here")]).map(|()| items)
     }
@@ -166,12 +178,16 @@ impl QueryBinder<'_> {
         refuse(&[(may_be_partial || !names.relations[relation].has_plain_row, "this whole row here")])?;
         names.columns_of(Some(relation)).map(|column| column.used(&mut self.slots)).collect()
     }
-}
 
-/// Gives the first columns the names that an alias lists.
-pub(super) fn rename(items: &mut [Item], alias: &ast::TableAlias) -> SqlResult<()> {
-    let has_types = alias.columns.iter().any(|column| column.data_type.is_some());
-    refuse(&[(has_types || alias.at.is_some() || alias.columns.len() > items.len(), "this alias")])?;
-    items.iter_mut().zip(&alias.columns).for_each(|(item, column)| item.name = identifier(&column.name).into_owned());
-    Ok(())
+    /// Gives the first columns the names that an alias lists.
+    pub(super) fn rename(&self, items: &mut [Item], alias: &ast::TableAlias) -> SqlResult<()> {
+        refuse(&[(self.has_partial_star && !alias.columns.is_empty(), "these aliases beside an excluded column")])?;
+        let has_types = alias.columns.iter().any(|column| column.data_type.is_some());
+        refuse(&[(has_types || alias.at.is_some() || alias.columns.len() > items.len(), "this alias")])?;
+        items
+            .iter_mut()
+            .zip(&alias.columns)
+            .for_each(|(item, column)| item.name = identifier(&column.name).into_owned());
+        Ok(())
+    }
 }

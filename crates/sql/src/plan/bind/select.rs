@@ -7,7 +7,6 @@ use sqlparser::ast::{
 };
 
 use super::{Block, Level, QueryBinder};
-use crate::namespace::Reference;
 use crate::plan::order::{SortKey, named_output};
 use crate::plan::output::Item;
 use crate::plan::refuse;
@@ -135,7 +134,7 @@ impl QueryBinder<'_> {
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
                     if is_plain(options) =>
                 {
-                    bound.extend(self.star(Some(&Reference::of(name)?))?);
+                    bound.extend(self.named_star(name)?);
                 }
                 other => return Err(SqlError::unsupported(other)),
             }

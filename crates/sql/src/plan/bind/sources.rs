@@ -9,7 +9,7 @@ use freshet_value::locale::Derivation;
 use freshet_value::typing::{element_type, is_collatable};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
 
-use super::names::{Mark, NamedColumn, Relation, rename};
+use super::names::{Mark, NamedColumn, Relation};
 use super::{Block, Level, QueryBinder};
 use crate::generated::parse_generated;
 use crate::lookup::Found;
@@ -271,7 +271,7 @@ impl QueryBinder<'_> {
     ) -> SqlResult<()> {
         let mut joined = self.joined(source, &mut items)?;
         if let Some(alias) = alias {
-            rename(&mut items, alias)?;
+            self.rename(&mut items, alias)?;
             relation.row_type.take_if(|_| !alias.columns.is_empty());
             (relation.schema, relation.name) = (None, identifier(&alias.name).into_owned());
         }
