@@ -16,6 +16,7 @@ mod machine;
 mod node;
 mod pooler;
 mod postgres;
+mod psql_script;
 mod queries;
 mod settings;
 mod signals;

@@ -18,6 +18,8 @@ use tokio_postgres::Client;
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::{Kind, Type};
 
+use crate::psql_script::{as_psql_sends, copied_query};
+
 /// To prepare a statement locks its tables, and so waits for a migration.
 const BEGIN: &str = "BEGIN READ ONLY; SET LOCAL lock_timeout = '2s'";
 /// The driver's own way to prepare leaves statements behind, with which it looks up the database's types.
@@ -26,7 +28,6 @@ const PARAMETER_TYPES: &str =
     "SELECT parameter_types::pg_catalog.oid[] FROM pg_catalog.pg_prepared_statements WHERE name = 'freshet_check'";
 const DEALLOCATE: &str = "DEALLOCATE freshet_check";
 const QUERY_WORDS: [&str; 4] = ["select", "with", "values", "table"];
-const SENDING_COMMANDS: [&str; 7] = ["g", "gx", "gset", "gexec", "gdesc", "watch", "crosstabview"];
 /// What `pg_stat_statements` shows for another role's text.
 const HIDDEN: &str = "<insufficient privilege>";
 const SHOWN_CHARS_MAX: usize = 200;
@@ -76,30 +77,13 @@ pub async fn check(source: &Server, replica: &Server, origin: Origin<'_>) -> any
 
 /// The first of each shape stands for the rest.
 fn in_file(path: &Path) -> anyhow::Result<Vec<Statement>> {
-    let (script, mut shapes) = (as_psql_sends(&std::fs::read_to_string(path)?), BTreeMap::new());
+    let (script, mut shapes) = (as_psql_sends(&std::fs::read_to_string(path)?)?, BTreeMap::new());
     for text in freshet_syntax::statements(&script) {
         let text = text.map_err(|error| anyhow!("{error}"))?;
+        let text = copied_query(text).unwrap_or(text);
         shapes.entry(Shape::of(text).id).or_insert_with(|| Statement { text: text.to_owned(), calls: 0 }).calls += 1;
     }
     Ok(shapes.into_values().collect())
-}
-
-/// A script without its byte-order mark and psql's own commands. Each of those takes the rest of its line, and one that
-/// sends the query so far, such as `\g` or `\gset`, stands for a semicolon.
-fn as_psql_sends(script: &str) -> String {
-    let (mut rest, mut sent) = (script.strip_prefix('\u{feff}').unwrap_or(script), String::new());
-    while let Some(lexeme) = freshet_syntax::lexemes(rest).next() {
-        rest = &rest[lexeme.len()..];
-        if lexeme != "\\" {
-            sent += lexeme;
-        } else if !rest.starts_with([';', ':']) {
-            let command;
-            (command, rest) = rest.split_at(rest.find('\n').unwrap_or(rest.len()));
-            let name = command.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default();
-            sent += if SENDING_COMMANDS.contains(&name) { ";" } else { " " };
-        }
-    }
-    sent
 }
 
 async fn recorded(source: &Client, roles: &[String]) -> anyhow::Result<Vec<Statement>> {

@@ -37,8 +37,8 @@ pub struct NodeStatus {
     pub peer: Option<String>,
     /// Drawn at each start, so that a command can be sure that `peer` has led it to this node.
     pub process_id: Option<String>,
-    /// The operating system's id of the process.
-    pub pid: Option<u32>,
+    /// The device and the inode of its `--data`, by which a command knows a local cluster's own node.
+    pub directory_id: Option<String>,
     /// Its `--region`.
     pub region: Option<String>,
     pub ready: bool,

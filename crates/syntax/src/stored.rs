@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `a < b = c` | `(a < b) = c` |
 //! | `AS 'name'` | `AS "name"` |
-//! | A `WINDOW` that no call names | Nothing, since its keys were never computed |
+//! | A `WINDOW` that no call names | Nothing, since its keys were never computed. One with a call stays, and is refused, since an aggregate there grouped the query |
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -78,7 +78,7 @@ fn enclose_chained_comparisons(tree: &mut impl Tree) {
     });
 }
 
-/// Keeps the windows of these names, and those that they build on.
+/// Keeps the windows of these names, those that they build on, and those with a call.
 struct KeepWindows(BTreeSet<String>);
 
 impl VisitorMut for KeepWindows {
@@ -95,7 +95,30 @@ impl VisitorMut for KeepWindows {
                 self.0.extend(base.map(|base| identifier(base).into_owned()));
             }
         }
-        select.named_window.retain(|NamedWindowDefinition(name, _)| self.0.contains(&*identifier(name)));
+        select.named_window.retain(|NamedWindowDefinition(name, definition)| {
+            self.0.contains(&*identifier(name)) || has_call(definition)
+        });
         ControlFlow::Continue(())
+    }
+}
+
+fn has_call(window: &NamedWindowExpr) -> bool {
+    let NamedWindowExpr::WindowSpec(spec) = window else { return false };
+    let stop_at_call =
+        |it: &Expr| if let Expr::Function(_) = it { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let mut keys = spec.partition_by.iter().chain(spec.order_by.iter().map(|item| &item.expr));
+    keys.any(|key| walk::visit_expressions(key, stop_at_call).is_break())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unused_window_goes_unless_it_may_have_an_aggregate() {
+        let mut query =
+            crate::parse_query("SELECT 1 FROM t WINDOW v AS (ORDER BY a / 0), w AS (ORDER BY sum(a))").unwrap();
+        respell(&mut query);
+        assert_eq!(query.to_string(), "SELECT 1 FROM t WINDOW w AS (ORDER BY sum(a))");
     }
 }

@@ -8,7 +8,7 @@ use freshet_monitor::overview::{Observation, Overview};
 use freshet_net::status::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::node::directory;
+use crate::node::{directory, directory_id};
 
 const FILE: &str = "cluster.json";
 
@@ -50,12 +50,15 @@ impl LocalNode {
         self.vet(Observation::fetch(&self.name, &self.http))
     }
 
-    /// Another cluster may have the same ports, so an answer counts only from the process that holds this node's lock.
+    /// Another cluster may have the same ports, so an answer counts only from a process that has this node's directory.
     fn vet(&self, observed: Observation) -> Observation {
         let Some(status) = &observed.status else { return observed };
-        let holder = directory::holder(&self.data).map(|pid| pid.as_raw_pid().unsigned_abs());
-        // A release before 0.2.0 gives no id, and may still be running after its package was upgraded.
-        if holder.is_some_and(|holder| status.pid.is_none_or(|pid| pid == holder)) {
+        let is_own = match &status.directory_id {
+            Some(id) => directory_id(&self.data).as_ref() == Some(id),
+            // A release before 0.2.0 gives none, and may still be running after its package was upgraded.
+            None => directory::holder(&self.data).is_some(),
+        };
+        if is_own {
             return observed;
         }
         let error = format!("a node of another directory answers at {}; this one is not running there", self.http);

@@ -13,6 +13,8 @@ mod sql;
 
 use std::io;
 use std::net::ToSocketAddrs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
@@ -79,10 +81,11 @@ impl<R: Send + Sync + 'static> Node<R> {
             let (running, room) = (running.clone(), env.room.clone());
             let cause = move || room.check().map_or_else(|full| full.to_string(), |()| "starting or stopping".into());
             let idle = move || NodeStatus { role, cause: Some(cause()), ..NodeStatus::default() };
+            let directory_id = directory_id(&args.data);
             let lockout = credentials.as_ref().map(Credentials::lockout);
             move || {
                 let status = running.read().as_ref().map_or_else(&idle, status);
-                let status = NodeStatus { pid: Some(std::process::id()), ..status };
+                let status = NodeStatus { directory_id: directory_id.clone(), ..status };
                 match lockout.as_ref().and_then(|lockout| lockout()) {
                     Some(why) => {
                         NodeStatus { ready: false, cause: Some(why), advice: None, is_pacing: false, ..status }
@@ -140,6 +143,11 @@ impl<R: Send + Sync + 'static> Node<R> {
         info!("the {} is stopping", self.role);
         self.running.write().take().expect("it was put there above")
     }
+}
+
+/// Tells a directory from any other on this machine, also for a user who may not look into it.
+pub fn directory_id(data: &Path) -> Option<String> {
+    std::fs::metadata(data).ok().map(|it| format!("{}:{}", it.dev(), it.ino()))
 }
 
 /// Every role recovers from a crash. So a signal need not wait for a long recovery to end, nor a
