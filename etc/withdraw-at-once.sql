@@ -127,4 +127,9 @@ CREATE EVENT TRIGGER freshet_withdraw_3 ON sql_drop
 EXECUTE FUNCTION freshet_withdraw_at_once.after_change();
 CREATE EVENT TRIGGER freshet_withdraw_4 ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
 EXECUTE FUNCTION freshet_withdraw_at_once.after_change();
+-- Loaders switch triggers off with session_replication_role. The DDL in withdraw() drops no index, so nothing recurs.
+ALTER EVENT TRIGGER freshet_withdraw_1 ENABLE ALWAYS;
+ALTER EVENT TRIGGER freshet_withdraw_2 ENABLE ALWAYS;
+ALTER EVENT TRIGGER freshet_withdraw_3 ENABLE ALWAYS;
+ALTER EVENT TRIGGER freshet_withdraw_4 ENABLE ALWAYS;
 COMMIT;

@@ -140,6 +140,14 @@ async fn they_work_whatever_a_session_takes_a_backslash_for() {
 }
 
 #[tokio::test]
+async fn they_work_where_a_loader_has_switched_triggers_off() {
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    trio.assert_returns("orders").await;
+    trio.run(TRIGGERS).await;
+    trio.run("SET session_replication_role = replica; ALTER TABLE orders SET UNLOGGED").await;
+}
+
+#[tokio::test]
 async fn the_check_offers_them_and_installs_nothing() {
     let postgres = super::source_with(ORDERS).await;
     let (url, source) = (postgres.url(), postgres.connect().await);

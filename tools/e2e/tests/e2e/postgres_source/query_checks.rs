@@ -3,7 +3,9 @@
 use std::process::Command;
 
 use super::Trio;
-use crate::harness::{Pooler, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{
+    Pooler, Postgres, Shows, assert_mentions, connect, error_of, expect_failure, freshet, output_of, sql, wait_for,
+};
 
 const SHOP: &str = "
     CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE secrets (id int PRIMARY KEY); CREATE SEQUENCE tickets;
@@ -125,9 +127,38 @@ async fn a_file_is_read_as_psql_reads_it() {
         "\u{feff}SELECT ctid FROM orders;\r\nSELECT id FROM orders;\r\n",
         "\\timing\r\nSELECT ctid FROM orders;\r\nSELECT id FROM orders;\r\n",
         "\\echo it's late\nSELECT id, '\\' FROM orders \\gset\nSELECT ctid\n\\x on\nFROM orders",
+        "SELECT id FROM orders \\x\\g\n\\echo '\\\\' \\\\ SELECT ctid FROM orders;",
+        "COPY (SELECT (id) FROM orders) TO STDOUT;\n\\copy (SELECT ctid FROM orders) TO 'file'\n",
+        "SELECT id FROM orders; COPY orders (id, note) FROM stdin;\n5\tit's\n\\.\nSELECT ctid FROM orders;",
     ] {
         std::fs::write(&file, script).unwrap();
         let found = findings(check(&trio, &trio.postgres.url()).arg(file.path()));
         assert_mentions(&found, &["accepts 1 of 2", "SELECT ctid", "0A000"]);
     }
+    std::fs::write(&file, "SELECT id FROM orders;\n\\i more.sql\n").unwrap();
+    assert_mentions(&error_of(check(&trio, &trio.postgres.url()).arg(file.path())), &["more.sql runs another file"]);
+}
+
+#[tokio::test]
+async fn a_check_does_not_wait_for_ever_for_a_pools_second_session() {
+    let postgres = Postgres::start().await;
+    let settings = "auth_type = trust\npool_mode = session\ndefault_pool_size = 1\nquery_wait_timeout = 0";
+    let pooler = Pooler::start(&postgres.address, settings, "\"freshet\" \"\"\n");
+    wait_for("the pooler", async || connect(&pooler.url("freshet")).await.ok()).await;
+    let complaint = error_of(freshet().args(["source", "check", "--source", &pooler.url("freshet")]));
+    assert_mentions(&complaint, &["two clients at once"]);
+}
+
+#[tokio::test]
+async fn a_search_that_replicas_answer_is_not_listed_as_refused() {
+    let mut trio = Trio::start(SHOP).await;
+    trio.assert_returns("orders").await;
+    trio.postgres.restart_with("shared_preload_libraries=pg_stat_statements").await;
+    trio.run("CREATE EXTENSION pg_stat_statements").await;
+    let search = "SELECT id FROM orders WHERE to_tsvector('english', note) @@ plainto_tsquery('english', 'dog')";
+    sql(&connect(&trio.postgres.url().replace("freshet@", "ann@")).await.unwrap(), search).await;
+    trio.read(search).await;
+    let report = String::from_utf8(check(&trio, &trio.postgres.url()).output().unwrap().stdout).unwrap();
+    let promise = async { assert!(!report.contains("would refuse"), "{report}") };
+    expect_failure("query-check-lists-searches-that-replicas-answer", Shows::Saying("to_tsvector"), promise).await;
 }
