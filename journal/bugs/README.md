@@ -646,6 +646,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Only a view that was printed alone gave way to a migration](batch-of-views-does-not-give-way.md)
 - **Open:** [The end of a busy table's copy can hold one snapshot for long](busy-tables-copy-holds-one-long-snapshot.md)
 - Fixed: [A decoder on an empty disk that changes to `--read wal` leaves its logical slot behind](change-of-front-end-leaves-our-slot.md)
+- **Open:** [An identity that `--set-replica-identity` chose fails a later `DROP NOT NULL`](chosen-identity-fails-a-later-drop-not-null.md)
+- **Open:** [An identity that `--set-replica-identity` chose fails updates once its index is dropped](chosen-identity-outlasts-a-primary-key.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](commits-with-an-origin-use-up-transaction-ids.md)
 - **Open:** [The end of a copy can make a `VACUUM FULL` on the source fail](copy-can-fail-a-vacuum-full.md)
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
@@ -660,6 +662,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [An event trigger can keep a table that has lost its key in the publication, where its updates fail](event-trigger-keeps-a-keyless-table-published.md)
 - Fixed: [A decoder's first start dropped the publication that a restore was filling](first-start-drops-a-restored-publication.md)
 - Fixed: [A fresh copy of all tables can deadlock with a migration that drops tables](fresh-copy-deadlocks-with-a-migration.md)
+- **Open:** [An idle decoder fires the source's login trigger every second](idle-decoder-fires-the-login-trigger.md)
 - Fixed: [`idle_replication_slot_timeout` ruined our slot on a standby for good](idle-timeout-ruins-the-standbys-slot.md)
 - Fixed: [While the list of large objects was locked, the source logged an error each second](locked-large-objects-fill-the-sources-log.md)
 - Fixed: [With `pgoutput`, the slot of a renamed database kept WAL without a cap](logical-slot-of-a-renamed-database-has-no-cap.md)
@@ -670,6 +673,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After `pg_upgrade`, a decoder of the old server could drop another cluster's slot on the new one](old-decoder-drops-a-later-clusters-slot.md)
 - Fixed: [With the optional triggers, every `ALTER TABLE` failed in a session with `standard_conforming_strings = off`](optional-triggers-fail-every-alter-table.md)
 - **Open:** [The optional triggers withdraw a table that a statement only mentions, and slow long scripts](optional-triggers-go-by-a-statements-text.md)
+- **Open:** [The optional triggers miss `SET UNLOGGED` in a SQL procedure](optional-triggers-miss-a-migration-in-a-procedure.md)
+- Fixed: [The optional triggers did not fire under `session_replication_role = replica`](optional-triggers-miss-the-replica-role.md)
 - Fixed: [A paused decoder held the source's shutdown for a minute](paused-decoder-holds-the-sources-shutdown-for-a-minute.md)
 - Fixed: [A decoder that is paused as it reads the catalog keeps its locks on the source](paused-decoder-keeps-mirror-locks.md)
 - Fixed: [A decoder that was paused as it began a copy kept its locks on system catalogs](paused-decoder-locks-catalogs-in-a-copy.md)
@@ -677,6 +682,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A decoder that was paused within a reading of the schemas kept its locks on system catalogs for ten seconds](paused-reading-holds-the-catalog.md)
 - Fixed: [Behind a paused standby, the decoder opened sender after sender](paused-standby-is-asked-for-sender-after-sender.md)
 - Fixed: [`source check --queries` left a pooler's session read-only](query-check-makes-a-pooled-session-read-only.md)
+- **Open:** [The physical slot of a renamed database keeps WAL up to `--max-source-wal`](renamed-databases-slot-is-kept.md)
 - Fixed: [`pg_restore --clean` into the source failed because of the decoder](restore-into-the-source-fails.md)
 - Fixed: [A restore without `--clean` failed on the publication of a decoder that was already there](restore-meets-our-publication.md)
 - Fixed: [With `--read wal` or `--publication`, a restored publication of ours failed updates of a table that lost its key](restored-publication-fails-updates.md)
@@ -765,6 +771,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas stopped answering if the source lost the slot and restarted, though it had lost no commit](lost-slot-and-a-restart-stop-replicas.md)
 - Fixed: [Many column grants ended the decoder at every start](many-column-grants-kill-the-decoder-for-good.md)
 - Fixed: [Dozens of tables with a huge enum, made or altered at once, make the decoder panic](many-large-definitions-kill-the-decoder.md)
+- **Open:** [With `pgoutput`, a materialized view that is refreshed faster than it is copied never answers](materialized-view-that-is-refreshed-often-never-answers.md)
 - Fixed: [`max_staleness` refused for ever after a refill from another history](max-staleness-refuses-for-ever-after-a-refill.md)
 - Fixed: [`status` did not say what the mirror lacked, nor that it failed](mirror-trouble-has-no-reason.md)
 - Fixed: [Changing the keys of rows with long values filled a replica's disk for good](moved-keys-fill-the-replicas-disk-for-good.md)
@@ -834,6 +841,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
 - Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
+- **Open:** [With `pgoutput`, a table whose writers take turns with `LOCK TABLE` is never published](table-whose-writers-take-turns-is-never-published.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
 - Fixed: [A standby that took the slot from a decoder paused in its first copy could then wait for that decoder](takeover-of-a-first-copy-may-wait.md)
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
@@ -929,6 +937,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A migration that is rolled back to a savepoint and done again can cost a copy of all tables](migration-done-again-costs-a-copy-of-all.md)
 - Fixed: [Each query of freshet_tables copied the catalog](monitoring-view-copies-the-catalog-outside-the-budget.md)
 - Fixed: [A new label could set a small table aside during its copy](new-label-sets-a-table-aside-during-its-copy.md)
+- **Open:** [With `pgoutput`, a new owner of the publication takes every table from readers during its copy](new-owner-of-the-publication-costs-a-copy-of-all.md)
 - Fixed: [Thousands of small migrations stalled replicas for minutes](new-roles-stall-replicas-for-minutes.md)
 - Fixed: [A replica that crashed soon after a loss raised the alarm for it a second time](old-loss-alarms-a-restarted-replica.md)
 - Fixed: [One error while the last commit was read in the WAL stopped replicas, and cost a copy of all tables](one-failed-reading-costs-a-copy.md)
@@ -1053,6 +1062,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A portal that runs `CLOSE` of its own name succeeds](portal-can-close-itself.md)
 - Fixed: [A prepared statement fails once the label that it names is renamed](prepared-statement-fails-once-its-label-is-renamed.md)
 - Fixed: [psql's `\sf` is refused for a function outside the search path](psql-cannot-show-a-function-outside-the-path.md)
+- **Open:** [`source check --queries` lists recorded searches that replicas answer](query-check-lists-searches-that-replicas-answer.md)
 - Fixed: [`source check --queries` passed over a query after a byte-order mark or a line for psql](query-check-passes-a-file-with-a-byte-order-mark.md)
 - Fixed: [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](raise-loses-its-table-and-constraint.md)
 - Fixed: [With `pgoutput`, `pg_restore` had nearly every table excluded](restored-tables-are-taken-for-an-excluded-one.md)
@@ -1083,5 +1093,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`freshet verify` failed beside many rolled-back savepoints](verify-fails-beside-many-savepoints.md)
 - Fixed: [`freshet verify` failed while a spare decoder was down](verify-fails-while-a-spare-decoder-is-down.md)
 - Fixed: [`freshet verify` waited ten minutes at most](verify-waits-ten-minutes-at-most.md)
+- **Open:** [A new table whose first column was widened unseen is taken for an excluded table's partition](widened-column-is-taken-for-a-detachment.md)
 
 <!-- to here. -->
