@@ -143,7 +143,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`= ANY (ARRAY[…])` and `LIKE` found other rows of `citext` and `char`](any-of-an-array-is-taken-for-in.md)
 - Fixed: [An array as a key of `CUBE` was `42601`, and comparing a time with an interval was `42883`](array-in-a-cube-is-called-a-mistake.md)
 - Fixed: [A cast to an array of `name` or `"char"` was one to `text[]`](array-of-names-is-not-cut.md)
-- **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
 - Fixed: [An array of text that met an array of names kept the database's collation](array-of-text-beside-names-keeps-its-collation.md)
 - Fixed: [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bare-lsn-of-another-running-history-passes.md)
@@ -156,7 +155,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [While a replica caught up, a cast to an enum used the labels of a later commit](cast-uses-labels-from-the-future.md)
 - Fixed: [The catalog did not find a table by a name of over 63 bytes](catalog-misses-a-long-name.md)
 - Fixed: [During a migration, `pg_class` was older than the tables in the same statement](catalog-older-than-the-tables-it-is-read-with.md)
-- **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - Fixed: [`source check` passed sources that the decoder cannot follow](check-passes-what-cannot-start.md)
 - Fixed: [A restore that also set the clock back could hide the loss of a commit that had a replication origin](clock-set-back-hides-a-restore.md)
 - Fixed: [Rows that `CLUSTER` lost stayed on replicas if its index was made and dropped at once](cluster-by-a-fleeting-index-loses-rows-unseen.md)
@@ -195,7 +193,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restart of the decoder forgot that the sequences were in doubt](doubt-about-sequences-ends-with-the-decoder.md)
 - Fixed: [In a block with a handler, a query is refused for an error in a branch that the source drops](dropped-branch-beside-a-handler-is-refused.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](dropped-column-read-from-cache.md)
-- **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](emptied-decoder-and-unfit-source-hide-a-restore.md)
 - Fixed: [A decoder that had lost its disk left lost commits shown for 30 s, while it waited for its partner](emptied-decoder-leaves-lost-commits-shown.md)
 - Fixed: [An emptied table kept its rows after a move](emptied-table-keeps-its-rows-after-a-move.md)
@@ -235,7 +232,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A stored column with `AT TIME ZONE` is computed without its writer's `timezone_abbreviations`](generated-column-with-a-writers-abbreviation.md)
 - Fixed: [`GREATEST` and `LEAST` of `char(n)` compared the padding](greatest-of-char-compares-the-padding.md)
 - Fixed: [`GROUP BY (name)` took the output's name before the column's](group-by-a-name-in-parentheses.md)
-- **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
 - Fixed: [A handler caught the error of a date that the source reads](handler-catches-a-date-that-the-source-reads.md)
@@ -327,7 +323,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The parser read some rare forms otherwise than PostgreSQL](parser-reads-rare-forms-otherwise.md)
 - Fixed: [`%TYPE` lost its column's precision](percent-type-loses-its-columns-precision.md)
 - Fixed: [`%TYPE` needed a grant on its table](percent-type-needs-a-grant-on-its-table.md)
-- **Open:** [A `%TYPE` variable is refused if a replica cannot run its domain's check](percent-type-of-a-domain-is-newly-refused.md)
 - Fixed: [`pg_dump` 18 could not dump a replica](pg-dump-18-fails.md)
 - Fixed: [`'2024-01-05 03:00 PM+02'` was read, and stored, as another time](pm-is-taken-for-a-time-zone.md)
 - Fixed: [A policy that compares a column of the type `name` was refused](policy-on-a-column-of-names-is-refused.md)
@@ -337,7 +332,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`?port=` led to another server](port-parameter-leads-to-another-server.md)
 - Fixed: [A prepared FETCH kept the column names of an earlier cursor](prepared-fetch-keeps-the-last-cursors-names.md)
 - Fixed: [A prepared range moved with the time zone](prepared-range-moves-with-the-time-zone.md)
-- **Open:** [A prepared statement is denied its type's schema after `SET ROLE`](prepared-statement-loses-its-schema-at-set-role.md)
 - **Open:** [A prepared statement at once reads a new table that hides its own](prepared-statement-reads-a-table-that-hides-its-own.md)
 - Fixed: [A view's printed text takes a table for its `WITH` query of the same name](printed-view-takes-a-table-for-its-with-query.md)
 - Fixed: [A privilege was NULL after its table was swapped](privilege-is-null-after-a-table-is-swapped.md)
@@ -354,7 +348,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A recursive `UNION` lost rows](recursive-union-loses-rows.md)
 - Fixed: [Values of `regconfig` were shown under another name, and a deleted row stayed](regconfig-values-go-wrong.md)
 - Fixed: [A pattern ignored case by the ICU locale's rules](regex-ignores-case-by-the-icu-locales-rules.md)
-- **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
 - **Open:** [A key that a broken index lets in twice shows as one row, until the replica next counts its table](repeated-key-is-folded-until-the-next-count.md)
 - Fixed: [A subquery that was repeated as a key was not taken for it](repeated-subquery-is-not-taken-for-its-key.md)
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
@@ -376,8 +369,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
 - Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
-- **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
-- **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
 - Fixed: [A cast to a row kept what its fields cut](row-cast-in-a-function-keeps-what-its-fields-cut.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](row-removed-by-pg-surgery-after-a-rewrite-stays.md)
@@ -407,7 +398,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`set_config` took effect late, or not at all](set-config-is-late-or-dropped.md)
 - Fixed: [A statement or cursor misses a change of `quote_all_identifiers`](set-config-misses-quote-all-identifiers.md)
 - Fixed: [`set_config` of a subquery was refused beside `LIMIT 1`](set-config-of-a-subquery-with-limit-is-refused.md)
-- **Open:** [`set_config` of `quote_all_identifiers` is refused beside any column](set-config-of-quoting-is-refused-beside-a-table.md)
 - Fixed: [A setting in the server's files passed for unset](setting-in-unread-files-passes-for-unset.md)
 - Fixed: [`current_setting` gave a function's `SET` clause as it was written](setting-of-a-function-is-shown-as-written.md)
 - Fixed: [A short answer had no second plan if a join's condition was more than equalities](short-answer-of-some-joins-has-no-second-plan.md)
@@ -439,7 +429,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [`max_staleness` passes a stale answer on a machine whose clocks have all stood still](stopped-clocks-pass-max-staleness.md)
 - Fixed: [A streamed read with a costly filter or output ran past its timeout](streamed-read-overruns-its-timeout.md)
 - Fixed: [A voter that had stopped taking the log was called healthy and spare](stuck-voter-counts-as-spare.md)
-- **Open:** [A subquery fails for a row that a later step drops](subquery-fails-for-a-row-that-is-dropped.md)
 - Fixed: [A subquery that is a key of `GROUP BY` was `42803` in `HAVING`, or within an output](subquery-key-is-found-only-in-the-select-list.md)
 - Fixed: [A subquery with `UNION` or `*` lost its column's name, so `ORDER BY` took another column](subquery-loses-its-columns-name.md)
 - Fixed: [A write's subquery took an inner table for the written row's column of the same name](subquery-takes-a-table-for-the-rows-column.md)
@@ -465,12 +454,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A `UNION` took a bare parameter for text](union-takes-a-parameter-for-text.md)
 - Fixed: [A unique index of another equality skipped the sort](unique-index-of-another-equality-skips-the-sort.md)
 - Fixed: [A table whose rows an unknown extension keeps was shown with only its heap's](unknown-extension-keeps-a-tables-rows.md)
-- **Open:** [A view's unread aggregate of a revoked function closes the view](unread-aggregate-of-a-revoked-function-closes-its-view.md)
 - Fixed: [An unread call or cast failed for a row that the source never reaches](unread-column-now-fails-for-rows-never-reached.md)
 - Fixed: [An unread column with a revoked built-in function closes its view](unread-column-with-a-revoked-built-in-closes-its-view.md)
 - Fixed: [A view's unread column needs the right to its function](unread-column-with-a-revoked-function-closes-its-view.md)
 - Fixed: [An unrelated migration aborted a report on a view](unrelated-migration-aborts-a-report-on-a-view.md)
-- **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
 - Fixed: [An unused window's keys were never computed](unused-windows-keys-are-not-computed.md)
 - Fixed: [A table was counted only after an insert](updates-and-deletes-start-no-count.md)
 - Fixed: [An upgrade from 0.1.0 changed a view's meaning](upgrade-changes-a-views-meaning.md)
@@ -1013,6 +1000,22 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Copying rows of 15 MB takes the decoder beyond `--memory`](wide-rows-overrun-decoder-memory.md)
 - **Open:** [Some windows over small partitions fail with `53200` and do not spill](window-of-small-partitions-does-not-spill.md)
 - Fixed: [Hundreds of jobs that insert the rows of a query take a primary over `--memory`](writes-keep-their-queries-batches.md)
+
+## False errors and refusals
+
+- **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
+- **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
+- **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
+- **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
+- **Open:** [A `%TYPE` variable is refused if a replica cannot run its domain's check](percent-type-of-a-domain-is-newly-refused.md)
+- **Open:** [A prepared statement is denied its type's schema after `SET ROLE`](prepared-statement-loses-its-schema-at-set-role.md)
+- **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
+- **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
+- **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
+- **Open:** [`set_config` of `quote_all_identifiers` is refused beside any column](set-config-of-quoting-is-refused-beside-a-table.md)
+- **Open:** [A subquery fails for a row that a later step drops](subquery-fails-for-a-row-that-is-dropped.md)
+- **Open:** [A view's unread aggregate of a revoked function closes the view](unread-aggregate-of-a-revoked-function-closes-its-view.md)
+- **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
 
 ## Clients and tools
 

@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Workaround:** Cast each position to `text` first.
 - **Found by:** an independent model-run test of `55f74018`, which brought it.
 - **How it showed:** `array_agg` of positions, `ARRAY[…]` and `= ANY` are `0A000`.

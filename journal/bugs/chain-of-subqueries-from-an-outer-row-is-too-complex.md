@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Found by:** An earlier model-run comparison with PostgreSQL.
 - **How it showed:** The query has far fewer than 500 tables.
 - **Cause:** Each step copies the plan of those before it.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Found by:** [a comparison of rights with the source](../333-rights-in-commit-order.md).
 - **How it showed:** `WHERE false AND EXISTS (SELECT amount FROM wages)` is `42501` for a role that may not read `amount`. The source gives no rows.
 - **Cause:** replicas check grants as they bind a query, and PostgreSQL after it has folded constants.

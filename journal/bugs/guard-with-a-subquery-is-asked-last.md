@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Workaround:** Put the guard in a `CASE`.
 - **Found by:** a model's look at the third form of [`outer-condition-runs-before-havings-guard`](outer-condition-runs-before-havings-guard.md).
 - **How it showed:** `WHERE id > (SELECT 1) AND 10 / (id - 1) > 1` is `22012`.

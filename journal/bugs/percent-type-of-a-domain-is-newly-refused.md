@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Found by:** an independent model-run test of [the fix of variables of domains](variable-of-a-checked-domain-is-refused.md), which brought it.
 - **How it showed:** A column's domain has `CHECK (VALUE IS NULL OR xml_is_well_formed(VALUE))`. A function that declares `v t.c%TYPE` is `0A000`, even if it never uses `v`. It used to give the source's answer.
 - **Cause:** By reading, `plpgsql/run.rs` now checks the NULL that such a variable begins with. The check is refused as a whole, though a NULL never reaches the function that a replica lacks.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Found by:** an independent model-run test of [the fix of names in closed schemas](denied-name-passes-where-it-is-not-read.md), which brought it.
 - **How it showed:** A statement with `'sad'::closed.mood` is prepared, and then run under a role that lacks `USAGE` on `closed`. The source answers, and a
   replica gives `42501`.

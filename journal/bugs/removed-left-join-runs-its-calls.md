@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Found by:** an independent model-run test of the fixes to functions, as the third form of
   [`unread-column-now-fails-for-rows-never-reached`](unread-column-now-fails-for-rows-never-reached.md).
 - **How it showed:** A query that reads no column of a left-joined, grouped subquery fails for that subquery's call.

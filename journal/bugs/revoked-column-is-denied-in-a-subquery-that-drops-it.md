@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Workaround:** Name only the columns that you need in the subquery.
 - **Found by:** the fix of [`unread-column-with-a-revoked-built-in-closes-its-view`](unread-column-with-a-revoked-built-in-closes-its-view.md), which left it.
 - **How it showed:** `SELECT id FROM (SELECT * FROM v) s` is `42501` if another column of `v` calls a revoked `md5`. The source answers. So it is with

@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Found by:** an independent model-run test of [the fix of revoked functions behind syntax](revoked-function-runs-behind-trim-and-similar-to.md), which
   brought it.
 - **How it showed:** These are `0A000`, and the source answers: `trim(TRAILING 'x' FROM v)` with only `rtrim(text)` revoked, `unnest(a, b)` of arrays with only

@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Workaround:** Call it in a statement of its own.
 - **Found by:** an independent model-run test of [the fix of that setting](set-config-misses-quote-all-identifiers.md), which brought it.
 - **How it showed:** `SELECT set_config('quote_all_identifiers', 'off', false), id FROM t` is `0A000`. The source answers.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Workaround:** Guard the subquery with `CASE`.
 - **How it showed:** `SELECT (SELECT 100 / units) FROM shares ORDER BY id LIMIT 3` failed with `22012` for the tenth row. So did such a subquery for a
   row that an outer query's `WHERE` or join removes. One that stands alone failed even if there was no row. PostgreSQL answers all of these.

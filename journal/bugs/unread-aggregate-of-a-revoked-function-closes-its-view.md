@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Found by:** an independent model-run test of [the fix of unread columns](unread-column-with-a-revoked-built-in-closes-its-view.md), which left it.
 - **How it showed:** `SELECT count(*) FROM v` is `42501` if `v` selects `max(md5(body))` and `md5` is revoked. The source answers. A window function's argument
   does the same.

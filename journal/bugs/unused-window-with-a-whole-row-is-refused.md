@@ -2,7 +2,7 @@
 
 **Open.**
 
-- **Kind:** Wrong answers
+- **Kind:** False errors and refusals
 - **Workaround:** Take the window out.
 - **Found by:** an independent model-run test of [the fix of names that are not read](denied-name-passes-where-it-is-not-read.md), which brought it.
 - **How it showed:** `SELECT id FROM t WINDOW unused AS (PARTITION BY t)` is `0A000`. The source answers.

@@ -1,4 +1,4 @@
-//! Writes the journal's two indexes and the known issues from the journal's files, and fails if one is stale.
+//! Writes the journal's two indexes, the known issues and the README's list of them from the journal's files, and fails if one is stale.
 //!
 //! An index has one line for each file, in the order of their names, and no totals. So two changes
 //! conflict only if their lines are neighbours, and a merge with no conflict is never stale.
@@ -9,6 +9,8 @@ use crate::journal::{self, KINDS, Status, TOPICS};
 use crate::{ROOT, read};
 
 const START: &str = "<!-- `make journal` writes from here -->\n";
+/// The README shows lost data, wrong answers and leaks, and folds the other kinds away.
+const KINDS_IN_VIEW: usize = 3;
 const END: &str = "<!-- to here. -->\n";
 
 /// Puts each line under its heading. A heading with no line is left out.
@@ -70,4 +72,20 @@ fn the_known_issues_are_the_open_bugs() {
         (bug.kind, format!("[{}](../journal/bugs/{}.md).{workaround}", bug.title, bug.name))
     });
     check_or_write("docs/known-issues.md", &sections(KINDS, lines));
+}
+
+#[test]
+fn the_readme_names_each_open_bug() {
+    let open = Vec::from_iter(journal::bugs().into_iter().filter(|bug| bug.status == Status::Open));
+    let list = |kinds: &[&str]| {
+        let of_kind = |kind: &&str| {
+            let bugs = open.iter().filter(|bug| bug.kind == *kind);
+            let lines: String = bugs.map(|bug| format!("- [{}](journal/bugs/{}.md)\n", bug.title, bug.name)).collect();
+            if lines.is_empty() { lines } else { format!("\n**{kind}**\n\n{lines}") }
+        };
+        kinds.iter().map(of_kind).collect::<String>()
+    };
+    let (gravest, others) = KINDS.split_at(KINDS_IN_VIEW);
+    let folded = format!("<details>\n<summary>The other open bugs</summary>\n{}\n</details>", list(others));
+    check_or_write("README.md", &format!("{}\n{folded}\n\n", list(gravest)));
 }

@@ -22,6 +22,7 @@ pub const KINDS: &[&str] = &[
     "Harm to the source",
     "Crashes and hangs",
     "Memory and delay",
+    "False errors and refusals",
     "Clients and tools",
 ];
 
