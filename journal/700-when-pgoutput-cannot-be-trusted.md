@@ -22,6 +22,7 @@ Four things narrow that, each with its proof:
 - A change of columns or types does not keep rows from coming. So it counts only for a table that the job wrote.
 - A surviving row that came before any rollback was decoded with the right catalog, and its lock has kept out every migration since but those of types.
 - The job's own migrations do not count. They are known by the `xmin` of their catalog rows, so one that was made in a savepoint counts after all.
+  That alone was too weak: a job that fills another's new column and sets it `NOT NULL` leaves only its own id there. So its rows must also have every column.
 - A file that `TRUNCATE` made is unknown to a stale catalog, and fails the sender loudly. Only one that was swapped in from another table is misread in silence.
 
 ## A sender that begins in the middle of a migration
@@ -53,11 +54,24 @@ An update with no key is sent, and spoils its table. So only deletes are lost, a
 No query gives a subtransaction's parent once it has ended, and a lagging stream has many jobs that have ended on the source. So neither the latest snapshot nor a question at each commit can tell an orphan from those.
 The poller does not lag, so [its snapshots are kept](../crates/translate/src/polling/orphans.rs) until the stream has passed them. One that lists a job vouches for it, and only a job shorter than a reading stays in doubt.
 
+## Cost
+
+54 ordinary migrations under load, behind 15.18, cost the same copies before and after: 44 flow, and 7 copy their table.
+The random run `upheaval::senders` has a job with a failing savepoint open nearly all the time, and a migration in one of seven transactions. In four minutes on each of five releases it had 12,165 commits, 171 faults and no wrong answer.
+It had 1,278 copies of one table. A rollback asked for 463, and 38 senders were replaced. `d86555c7` gave a wrong answer in three of its five short runs.
+
+## No net yet
+
+More cases of this kind may exist. Comparing a migrated table's digest with the source's would bound their harm, but cannot be built from the count. The decoder corrects a count for the commits that its snapshot has seen,
+and cannot correct a digest, since it lacks the old rows. So replicas would have to sum the table at the one position that matches the snapshot, as for `verify`, and the source would send all its rows after each migration.
+
 ## What is not covered
+
+These are known by reading, and none has been reproduced.
 
 - An orphaned savepoint, if the session ends between its parent's commit and the next reading. Behind a standby, that commit can also show until the oldest open transaction has ended.
 - A primary key that gives way to a bare index as the identity, which is dropped concurrently beside a purge, and then becomes the identity again, all between two readings.
 - A migration that commits between the making of a slot and the first reading of the catalog, beside a job that begins in those same milliseconds and later rolls back a savepoint.
 - A column with a table's row type that comes and goes while the decoder is down.
-- A migration all of whose catalog rows the job itself writes again before the next reading.
+- A file that pg_repack swaps in beside such a job, if the job itself alters that table before the next reading.
 - A type that only a published but excluded table holds, if a sender begins within its migration and a chosen table takes the type up later.

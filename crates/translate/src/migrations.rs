@@ -32,7 +32,7 @@ pub struct Migrations {
 /// The latest change of one kind, and the latest that another transaction has made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LastChange {
-    until: Lsn,
+    pub until: Lsn,
     /// `None` unless one transaction is known to have made all of it.
     by: Option<SourceXid>,
     earlier_until: Lsn,

@@ -108,6 +108,12 @@ impl RowReader {
         is_proved
     }
 
+    /// Whether its rows have a value for each column of this schema.
+    pub fn has_all_columns(&self, schema: &TableSchema) -> bool {
+        let numbers = self.layout().numbers();
+        schema.clone().columns.iter().all(|column| numbers.binary_search(&column.number).is_ok())
+    }
+
     fn layout(&self) -> Layout {
         let ((bare, key), description): (BareLayout, Description) = (self.layout.unpack(), self.description.unpack());
         let columns = bare.into_iter().zip(description.columns).map(|((number, ty, is_excluded, has_own_type), it)| {

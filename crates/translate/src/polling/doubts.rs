@@ -280,9 +280,15 @@ pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing:
         let is_written = committing.written.contains(&oid);
         // No row of the table need have come. But if one did while all was well, its lock has kept these migrations out since.
         let has_lost_route = began < migrations.route.until_of_others(job) && !truncated.contains(&oid);
-        let has_lost_columns = is_written && began < migrations.columns.until_of_others(job);
+        // The job may have written the catalog row of another's new column again, as by `SET NOT NULL`.
+        let lacks_a_column = || committing.used().any(|it| it.oid == oid && !it.has_all_columns(&table.schema));
+        let has_lost_columns = || {
+            is_written
+                && began < migrations.columns.until
+                && (began < migrations.columns.until_of_others(job) || lacks_a_column())
+        };
         let has_lost_migration = || {
-            (has_lost_route || has_lost_columns) && !history.has_kept_locked(oid)
+            (has_lost_route || has_lost_columns()) && !history.has_kept_locked(oid)
                 || is_written && began < migrations.types_until
         };
         if history.has_rolled_back && has_lost_migration() {

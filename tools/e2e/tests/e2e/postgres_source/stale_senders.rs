@@ -77,12 +77,17 @@ async fn a_job_that_rolls_back_a_savepoint_keeps_its_rows_of_a_newly_published_t
 #[tokio::test]
 async fn a_job_that_rolls_back_a_savepoint_keeps_its_values_of_a_new_column() {
     let mut trio = start(&format!("{ORDERS} {METERS}"), &PGOUTPUT).await;
-    stop_decoder(&mut trio).await;
-    let job = begin_batch(&trio).await;
-    trio.run("ALTER TABLE meters ADD failures int").await;
-    sql(&job, &format!("{} ROLLBACK TO batch; UPDATE meters SET failures = 1; COMMIT", many_orders(1))).await;
-    trio.decoder.restart().await;
-    trio.assert_returns("meters").await;
+    // The second job leaves the catalog as if it had added the column itself.
+    let own = "RELEASE batch; ALTER TABLE meters ALTER retries SET NOT NULL, ADD CHECK (retries > 0);";
+    for (column, own) in [("failures", ""), ("retries", own)] {
+        stop_decoder(&mut trio).await;
+        let job = begin_batch(&trio).await;
+        trio.run(&format!("ALTER TABLE meters ADD {column} int")).await;
+        let fill = format!("UPDATE meters SET {column} = 1");
+        sql(&job, &format!("{} ROLLBACK TO batch; {fill}; {own} COMMIT", many_orders(1))).await;
+        trio.decoder.restart().await;
+        trio.assert_returns("meters").await;
+    }
 }
 
 #[tokio::test]
