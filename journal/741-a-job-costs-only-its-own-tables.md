@@ -20,6 +20,9 @@ That leaves room before three quarters, where `/health` fails.
 | The standby's alone | Its bulk lane does not say who it is, and a lone decoder that loses its disk goes on from replicas |
 | **This node's, and that of every follower heard within 10 s** | Chosen. It takes the place of the lane's ping. A slow replica costs only WAL that the cap has room for |
 
+The slot stood still while a new session's second cursor read the old transactions. A random load of 50 MB a second, with a fault every second or two, lost a slot of 400 MB that way.
+Near the cap it now follows that cursor, and lists the transactions that it passes. Those get no bookmark until the two cursors are one.
+
 ## What a session that lacks the bookmark does
 
 The lineage lists the files that the job has written, and its latest subtransaction. It is renewed before each move of the slot, so at most once for each bookmark, or for each eighth of the cap.
@@ -46,6 +49,6 @@ Files are listed and not tables, since the job's locks keep them their tables' u
 - A job that has altered a table which it writes, or has written one that is being copied, still has no bookmark. After a fault it is read again, or its tables are copied.
 - A delete that overtakes a `COPY` drops every job's spool, and not only the inserter's.
 - Small commits still wait for what a resumed job wrote during the outage.
-- The slot stands still while the second cursor reads.
+- While the second cursor reads, the slot goes no further than where the first began.
 - The counts that a resumed job keeps for its savepoints stay in memory, at some ten bytes each.
 - More than 4,096 old transactions at once still hold the slot.

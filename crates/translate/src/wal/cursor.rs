@@ -15,7 +15,7 @@ use super::commit::{Awaited, Commit};
 use super::conversions::{Converted, Guesses};
 use super::input::Input;
 use super::new_files::{OpenCatalog, Sight};
-use super::open::{Open, OpenTransactions, Origin};
+use super::open::{Open, OpenTransactions, Origin, Stray};
 use super::outrunning;
 use super::rows::RowReaders;
 use super::slice::Records;
@@ -59,7 +59,9 @@ pub(super) struct Cursor {
     readers: RowReaders,
     /// The commits before this have been dealt with, by an earlier session or by the other cursor.
     commits_from: Lsn,
-    /// The last of those. If it is not where it was, the source's history is not ours.
+    /// What the other cursor has had of the transaction that commits there.
+    others_strays: Vec<Stray>,
+    /// The last commit that an earlier session has dealt with. If it is not where it was, the source's history is not ours.
     awaited: Option<CommitRecord>,
     /// If there has been none since the slot was made, no record may span the place where that began.
     copied_at: Option<Lsn>,
@@ -87,8 +89,9 @@ pub(super) enum Stop {
     Catalog(Awaited),
     /// The frame is full. One message of the WAL may hold the commits of any number of wide rows.
     Room,
-    /// A transaction outside its scope commits, with the record that starts here.
-    OthersCommit(Lsn),
+    /// A transaction outside its scope commits, with the record that starts here. It has taken these of its
+    /// subtransactions for transactions.
+    OthersCommit(Lsn, Vec<Stray>),
 }
 
 impl Scope {
@@ -125,6 +128,7 @@ impl Cursor {
             past: None,
             readers: RowReaders::new(format.version),
             commits_from: Lsn::MAX,
+            others_strays: Vec::new(),
             awaited,
             copied_at: None,
             committing,
@@ -135,7 +139,7 @@ impl Cursor {
     pub fn resume_after(&mut self, last_commit: CommitRecord) {
         self.awaited = Some(last_commit).filter(|it| self.end() <= it.start && it.start < it.end);
         self.copied_at = Some(last_commit.end).filter(|&end| self.end() < end && last_commit.start == end);
-        self.commit_from(last_commit.end);
+        self.commits_from = last_commit.end;
     }
 
     /// Takes a feeder from a checkpoint, and goes back as far as that needs. Call this before any bytes are pushed.
@@ -176,15 +180,20 @@ impl Cursor {
         self.scope = Scope::All;
     }
 
-    pub fn commit_from(&mut self, lsn: Lsn) {
-        self.commits_from = lsn;
+    /// Has it take the commit at which the other cursor has [stopped](Stop::OthersCommit).
+    pub fn commit_from(&mut self, lsn: Lsn, strays: Vec<Stray>) {
+        (self.commits_from, self.others_strays) = (lsn, strays);
     }
 
     /// Drops the transactions that have ended for this snapshot. None of them may have a new commit.
     pub fn pass_over(&mut self, snapshot: SourceSnapshot, translator: &mut Translator) {
         let ended = self.open.iter().map(|(xid, _)| xid).filter(|&xid| translator.has_ended_by(&snapshot, xid));
+        let may_be_strays = self.may_have_open(&snapshot, translator);
         for xid in Vec::from_iter(ended) {
-            self.open.discard(xid, translator);
+            match may_be_strays {
+                true => self.open.pass_over(xid, translator),
+                false => self.open.discard(xid, translator),
+            }
         }
         self.past = Some(snapshot);
     }
@@ -209,6 +218,12 @@ impl Cursor {
         self.scope.has(xid)
     }
 
+    /// The open transactions of its scope, and how far it has read them.
+    pub fn transactions_so_far(&mut self) -> (impl Iterator<Item = (SourceXid, &mut Open)>, Lsn) {
+        let (scope, end) = (self.scope, self.end());
+        (self.open.iter_mut().filter(move |&(xid, _)| scope.has(xid)), end)
+    }
+
     /// Begins a round of bookmarks, if one is due. It must know every open transaction from its start.
     pub fn plan_bookmarks(&mut self, cap: outrunning::Cap, translator: &Translator) {
         if let Some(bookmarker) = self.bookmarker.as_mut().filter(|_| !self.open.has_due() && self.committing.is_none())
@@ -226,6 +241,7 @@ impl Cursor {
     pub fn take_over(&mut self, other: Cursor, translator: &mut Translator) -> Result<()> {
         assert_eq!(self.end(), other.end(), "both cursors find the same records");
         self.take_all();
+        self.ended_outrun.extend(other.ended_outrun);
         (self.feeder, self.failure_to_join) = (other.feeder.or(self.feeder.take()), other.failure_to_join);
         self.open.take_over(other.open, |xid| other.scope.has(xid), translator)
     }
@@ -446,8 +462,10 @@ impl Cursor {
                 {
                     self.open.give_up_tables(ending.xid, unread, record.start);
                 }
-                self.open.disown_strays(ending.xid, &listed, record.start, translator)?;
                 let may_predate_slot = translator.may_predate_slot(ending.xid);
+                let mut strays = self.open.take_strays(&listed, translator)?;
+                strays.append(&mut self.others_strays);
+                self.open.disown(ending.xid, strays, record.start, may_predate_slot)?;
                 let transaction = self.open.commit(ending.xid, &listed)?;
                 let record = commit_record(&ending);
                 self.committing = Commit::of(transaction, &ending, record, self.database, migration, may_predate_slot);
@@ -461,8 +479,9 @@ impl Cursor {
                 if !is_new && !matches!(self.scope, Scope::Nothing) && ending.database == Some(self.database) {
                     translator.pace.unseen.note(ending.xid, record.start, None);
                 }
+                let strays = if is_new { Some(self.open.take_strays(&listed, translator)?) } else { None };
                 self.open.abort(ending.xid, &listed, translator)?;
-                return Ok(is_new.then_some(Stop::OthersCommit(record.start)));
+                return Ok(strays.map(|strays| Stop::OthersCommit(record.start, strays)));
             }
             Event::Abort(ending) => {
                 // Only a prepared transaction is ended by another session.
@@ -543,8 +562,12 @@ fn buffer(
     translator: &mut Translator,
 ) -> Result<()> {
     let top = open.top_of(origin.xid)?;
-    let is_past = past.is_some_and(|snapshot| translator.has_ended_by(snapshot, top));
-    if origin.xid == 0 || !scope.has(top) || is_past {
+    if origin.xid == 0 || !scope.has(top) {
+        return Ok(());
+    }
+    if past.is_some_and(|snapshot| translator.has_ended_by(snapshot, top)) {
+        let file = if let Event::Edit(file, ..) = event { Some((file.tablespace, file.number)) } else { None };
+        open.note_passed_over(top, origin.start, file);
         return Ok(());
     }
     let mut catalog = SeenBy::of(feeder, top, origin.start..origin.end);

@@ -67,6 +67,11 @@ impl Cap {
         end.0.saturating_sub(start.0) > self.pressing_bytes()
     }
 
+    /// Whether a slot that holds the WAL between these places must move, whatever that costs the jobs.
+    pub fn is_near(self, from: Lsn, end: Lsn) -> bool {
+        end.0.saturating_sub(from.0) > self.waiting_bytes_max()
+    }
+
     fn outrun_bytes(self) -> u64 {
         self.0 / 2
     }
@@ -76,6 +81,11 @@ impl Cap {
         self.0 / 16 * 11
     }
 }
+
+/// Open transactions, each with its id.
+pub(super) trait OpenJobs<'a>: Iterator<Item = (SourceXid, &'a mut Open)> {}
+
+impl<'a, T: Iterator<Item = (SourceXid, &'a mut Open)>> OpenJobs<'a> for T {}
 
 /// One session's part in this.
 pub(super) struct Outrunning {
@@ -93,17 +103,27 @@ impl Outrunning {
 
     /// Lists the transactions that are due, and returns from where the WAL is needed for all that are `open`.
     /// Those must be all that are, at `end`.
-    pub fn advance(&mut self, open: &mut OpenTransactions, end: Lsn, log: &mut Sequencer) -> Lsn {
+    pub fn advance<'a>(&mut self, open: impl OpenJobs<'a>, end: Lsn, log: &mut Sequencer) -> Lsn {
+        self.advance_within(self.cap, open, end, log)
+    }
+
+    /// The same for a cursor that is far behind, while the slot is [near its cap](Cap::is_near). Most of that is
+    /// taken by the WAL which it has yet to read.
+    pub fn hurry<'a>(&mut self, open: impl OpenJobs<'a>, end: Lsn, log: &mut Sequencer) -> Lsn {
+        self.advance_within(Cap(self.cap.pressing_bytes()), open, end, log)
+    }
+
+    fn advance_within<'a>(&mut self, cap: Cap, open: impl OpenJobs<'a>, end: Lsn, log: &mut Sequencer) -> Lsn {
         let (kept_from, mut needed_from) = (log.source_position().needed_from(), end);
-        for (xid, job) in open.iter_mut() {
+        for (xid, job) in open {
             job.marks.forget_before(kept_from);
             let is_listed = start_of_outrun(xid, log).is_some();
             let listed_through = job.start.max(job.listed_through);
             let has_start = !is_listed || job.start >= kept_from;
-            let own = match self.resumable_from(job, has_start, end) {
+            let own = match self.resumable_from(cap, job, has_start, end) {
                 Some(from) if from <= listed_through => from,
                 // It is listed anew only now and then, since that changes the catalog.
-                None if listed_through >= kept_from && end.0 - listed_through.0 <= self.cap.round_bytes() => {
+                None if listed_through >= kept_from && end.0.saturating_sub(listed_through.0) <= cap.round_bytes() => {
                     listed_through
                 }
                 from if list(xid, job, log) => {
@@ -117,7 +137,7 @@ impl Outrunning {
                             "the slot moves past the start of the open transaction {xid}, so as to stay within its cap"
                         );
                     }
-                    job.listed_through = end;
+                    job.listed_through = end.max(job.resumed_at);
                     from.unwrap_or(end)
                 }
                 _ => job.start,
@@ -129,15 +149,15 @@ impl Outrunning {
     }
 
     /// From where the slot should keep the WAL, so that a later session can go on with the job. `None` if it cannot.
-    fn resumable_from(&self, job: &Open, has_start: bool, end: Lsn) -> Option<Lsn> {
+    fn resumable_from(&self, cap: Cap, job: &Open, has_start: bool, end: Lsn) -> Option<Lsn> {
         let is_within = |from: &Lsn, bytes| end.0.saturating_sub(from.0) <= bytes;
         let places = || has_start.then_some(job.start).into_iter().chain(job.marks.iter().map(|it| it.read_through));
-        if has_start && is_within(&job.start, self.cap.outrun_bytes()) {
+        if has_start && is_within(&job.start, cap.outrun_bytes()) {
             return Some(job.start);
         }
         let synced = job.marks.iter().rfind(|mark| mark.end <= self.synced).map(|mark| mark.read_through);
-        let awaited = synced.or_else(|| places().next()).filter(|it| is_within(it, self.cap.waiting_bytes_max()));
-        awaited.or_else(|| places().find(|it| is_within(it, self.cap.outrun_bytes())))
+        let awaited = synced.or_else(|| places().next()).filter(|it| is_within(it, cap.waiting_bytes_max()));
+        awaited.or_else(|| places().find(|it| is_within(it, cap.outrun_bytes())))
     }
 
     /// Takes off the list those that have ended. No restore may be able to bring one back.

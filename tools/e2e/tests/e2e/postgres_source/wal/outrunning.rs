@@ -210,3 +210,36 @@ async fn a_savepoint_whose_transaction_is_never_named_costs_a_copy_of_its_own_ta
     })
     .await;
 }
+
+/// The job has altered its table, so the next session reads it again with the second cursor.
+#[tokio::test]
+async fn such_a_savepoint_loses_no_row_when_two_cursors_read_its_job() {
+    for is_savepoint_old in [false, true] {
+        let mut trio = Trio::reading_wal(&format!("{ORDERS} CREATE TABLE steps (id int PRIMARY KEY)")).await;
+        wait_for("the catalog", async || trio.decoder.log().find("taken from the WAL from now on")).await;
+        let job =
+            trio.begin(&format!("ALTER TABLE orders ADD more int; SAVEPOINT a; SAVEPOINT b; {}", many_orders(0))).await;
+        sql(&job, "RELEASE b").await;
+        let write_unnamed = async |trio: &Trio| {
+            trio.run("SELECT pg_switch_wal()").await;
+            sql(&job, "SELECT pg_switch_wal(); INSERT INTO steps VALUES (1)").await;
+        };
+        if is_savepoint_old {
+            write_unnamed(&trio).await;
+        }
+        trio.pass_rounds(3).await;
+        trio.decoder.terminate().await;
+        if is_savepoint_old {
+            trio.decoder.restart().await;
+            trio.catch_up(&trio.replica).await;
+            trio.wait_for_backlog().await;
+            sql(&job, "COMMIT").await;
+        } else {
+            write_unnamed(&trio).await;
+            sql(&job, "COMMIT").await;
+            trio.decoder.restart().await;
+        }
+        trio.assert_returns("steps").await;
+        trio.assert_returns("orders").await;
+    }
+}

@@ -135,7 +135,7 @@ async fn an_outrun_job_that_can_have_no_bookmark() {
          b: COMMIT"
     );
     let coverage = restart_everywhere_under_a_cap(&Recording::of(&mut source().await, TABLES, &story).await);
-    assert!(coverage.outrun_and_lost > 0);
+    assert!(coverage.outrun_and_lost > 0 && coverage.moved_amid_backlog > 0);
 }
 
 #[tokio::test]

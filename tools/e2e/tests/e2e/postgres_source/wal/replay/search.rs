@@ -53,6 +53,7 @@ pub struct Coverage {
     /// Those that began beyond the start of a job, and resumed every job, or had to have tables copied for one.
     pub outrun_and_resumed: usize,
     pub outrun_and_lost: usize,
+    pub moved_amid_backlog: usize,
 }
 
 struct Search<'a> {
@@ -114,6 +115,7 @@ impl Search<'_> {
         self.coverage.outrun_and_resumed +=
             usize::from(outcome.began_outrun && outcome.has_resumed && !outcome.has_lost_job);
         self.coverage.outrun_and_lost += usize::from(outcome.has_lost_job && outcome.has_copied);
+        self.coverage.moved_amid_backlog += usize::from(outcome.has_moved_amid_backlog);
         if let Some(last) = outcome.frames.last().filter(|_| !outcome.is_done).cloned() {
             outcome.frames.extend(self.run_to_the_end(last, Fault::ServerCrashed));
         }

@@ -111,6 +111,8 @@ pub struct Outcome {
     /// The slot had outrun a job when the session began, and the session could not resume one such.
     pub began_outrun: bool,
     pub has_lost_job: bool,
+    /// The slot has moved on while the second cursor was still reading the old transactions.
+    pub has_moved_amid_backlog: bool,
     /// The replica has all of the last scene. If not, the story has restarted the server.
     pub is_done: bool,
 }
@@ -399,6 +401,8 @@ impl<'a> Session<'a> {
         if is_checked && (durable.replica.has_changed || before != shown) {
             durable.replica.assert_shows(&recording.scenes[shown]);
         }
+        let has_moved = batch.source_position.needed_from() > durable.position.needed_from();
+        self.outcome.has_moved_amid_backlog |= has_moved && self.reader.has_backlog() && !self.manner.follows_catalog;
         (durable.position, durable.stream_end) = (batch.source_position, batch.frame.end);
         self.reader.note_synced_spools(batch.frame.end);
         if let Some(catalog) = batch.catalog {
