@@ -120,6 +120,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
 - Fixed: [The 33rd table to halt was in no kept copy](thirty-third-halted-table-is-in-no-kept-copy.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
+- Fixed: [A savepoint whose transaction the WAL did not name lost its rows after a restart](unnamed-savepoint-is-lost-between-two-cursors.md)
 - Fixed: [A slot that skipped commits was trusted if the WAL before it could not be read](unread-wal-before-a-standbys-slot-passes.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](upgrade-breaks-a-view-and-every-backup.md)
