@@ -120,6 +120,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
 - Fixed: [The 33rd table to halt was in no kept copy](thirty-third-halted-table-is-in-no-kept-copy.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
+- Fixed: [A savepoint whose transaction the WAL did not name lost its rows after a restart](unnamed-savepoint-is-lost-between-two-cursors.md)
 - Fixed: [A slot that skipped commits was trusted if the WAL before it could not be read](unread-wal-before-a-standbys-slot-passes.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](upgrade-breaks-a-view-and-every-backup.md)
@@ -143,7 +144,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`= ANY (ARRAY[…])` and `LIKE` found other rows of `citext` and `char`](any-of-an-array-is-taken-for-in.md)
 - Fixed: [An array as a key of `CUBE` was `42601`, and comparing a time with an interval was `42883`](array-in-a-cube-is-called-a-mistake.md)
 - Fixed: [A cast to an array of `name` or `"char"` was one to `text[]`](array-of-names-is-not-cut.md)
-- **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
 - Fixed: [An array of text that met an array of names kept the database's collation](array-of-text-beside-names-keeps-its-collation.md)
 - Fixed: [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bare-lsn-of-another-running-history-passes.md)
@@ -156,7 +156,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [While a replica caught up, a cast to an enum used the labels of a later commit](cast-uses-labels-from-the-future.md)
 - Fixed: [The catalog did not find a table by a name of over 63 bytes](catalog-misses-a-long-name.md)
 - Fixed: [During a migration, `pg_class` was older than the tables in the same statement](catalog-older-than-the-tables-it-is-read-with.md)
-- **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - Fixed: [`source check` passed sources that the decoder cannot follow](check-passes-what-cannot-start.md)
 - Fixed: [A restore that also set the clock back could hide the loss of a commit that had a replication origin](clock-set-back-hides-a-restore.md)
 - Fixed: [Rows that `CLUSTER` lost stayed on replicas if its index was made and dropped at once](cluster-by-a-fleeting-index-loses-rows-unseen.md)
@@ -195,7 +194,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A restart of the decoder forgot that the sequences were in doubt](doubt-about-sequences-ends-with-the-decoder.md)
 - Fixed: [In a block with a handler, a query is refused for an error in a branch that the source drops](dropped-branch-beside-a-handler-is-refused.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](dropped-column-read-from-cache.md)
-- **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](emptied-decoder-and-unfit-source-hide-a-restore.md)
 - Fixed: [A decoder that had lost its disk left lost commits shown for 30 s, while it waited for its partner](emptied-decoder-leaves-lost-commits-shown.md)
 - Fixed: [An emptied table kept its rows after a move](emptied-table-keeps-its-rows-after-a-move.md)
@@ -235,7 +233,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A stored column with `AT TIME ZONE` is computed without its writer's `timezone_abbreviations`](generated-column-with-a-writers-abbreviation.md)
 - Fixed: [`GREATEST` and `LEAST` of `char(n)` compared the padding](greatest-of-char-compares-the-padding.md)
 - Fixed: [`GROUP BY (name)` took the output's name before the column's](group-by-a-name-in-parentheses.md)
-- **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
 - Fixed: [A handler caught the error of a date that the source reads](handler-catches-a-date-that-the-source-reads.md)
@@ -327,7 +324,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The parser read some rare forms otherwise than PostgreSQL](parser-reads-rare-forms-otherwise.md)
 - Fixed: [`%TYPE` lost its column's precision](percent-type-loses-its-columns-precision.md)
 - Fixed: [`%TYPE` needed a grant on its table](percent-type-needs-a-grant-on-its-table.md)
-- **Open:** [A `%TYPE` variable is refused if a replica cannot run its domain's check](percent-type-of-a-domain-is-newly-refused.md)
 - Fixed: [`pg_dump` 18 could not dump a replica](pg-dump-18-fails.md)
 - Fixed: [`'2024-01-05 03:00 PM+02'` was read, and stored, as another time](pm-is-taken-for-a-time-zone.md)
 - Fixed: [A policy that compares a column of the type `name` was refused](policy-on-a-column-of-names-is-refused.md)
@@ -337,7 +333,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`?port=` led to another server](port-parameter-leads-to-another-server.md)
 - Fixed: [A prepared FETCH kept the column names of an earlier cursor](prepared-fetch-keeps-the-last-cursors-names.md)
 - Fixed: [A prepared range moved with the time zone](prepared-range-moves-with-the-time-zone.md)
-- **Open:** [A prepared statement is denied its type's schema after `SET ROLE`](prepared-statement-loses-its-schema-at-set-role.md)
 - **Open:** [A prepared statement at once reads a new table that hides its own](prepared-statement-reads-a-table-that-hides-its-own.md)
 - Fixed: [A view's printed text takes a table for its `WITH` query of the same name](printed-view-takes-a-table-for-its-with-query.md)
 - Fixed: [A privilege was NULL after its table was swapped](privilege-is-null-after-a-table-is-swapped.md)
@@ -354,7 +349,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A recursive `UNION` lost rows](recursive-union-loses-rows.md)
 - Fixed: [Values of `regconfig` were shown under another name, and a deleted row stayed](regconfig-values-go-wrong.md)
 - Fixed: [A pattern ignored case by the ICU locale's rules](regex-ignores-case-by-the-icu-locales-rules.md)
-- **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
 - **Open:** [A key that a broken index lets in twice shows as one row, until the replica next counts its table](repeated-key-is-folded-until-the-next-count.md)
 - Fixed: [A subquery that was repeated as a key was not taken for it](repeated-subquery-is-not-taken-for-its-key.md)
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
@@ -376,8 +370,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
 - Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
-- **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
-- **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
 - Fixed: [A cast to a row kept what its fields cut](row-cast-in-a-function-keeps-what-its-fields-cut.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](row-removed-by-pg-surgery-after-a-rewrite-stays.md)
@@ -407,7 +399,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`set_config` took effect late, or not at all](set-config-is-late-or-dropped.md)
 - Fixed: [A statement or cursor misses a change of `quote_all_identifiers`](set-config-misses-quote-all-identifiers.md)
 - Fixed: [`set_config` of a subquery was refused beside `LIMIT 1`](set-config-of-a-subquery-with-limit-is-refused.md)
-- **Open:** [`set_config` of `quote_all_identifiers` is refused beside any column](set-config-of-quoting-is-refused-beside-a-table.md)
 - Fixed: [A setting in the server's files passed for unset](setting-in-unread-files-passes-for-unset.md)
 - Fixed: [`current_setting` gave a function's `SET` clause as it was written](setting-of-a-function-is-shown-as-written.md)
 - Fixed: [A short answer had no second plan if a join's condition was more than equalities](short-answer-of-some-joins-has-no-second-plan.md)
@@ -439,7 +430,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [`max_staleness` passes a stale answer on a machine whose clocks have all stood still](stopped-clocks-pass-max-staleness.md)
 - Fixed: [A streamed read with a costly filter or output ran past its timeout](streamed-read-overruns-its-timeout.md)
 - Fixed: [A voter that had stopped taking the log was called healthy and spare](stuck-voter-counts-as-spare.md)
-- **Open:** [A subquery fails for a row that a later step drops](subquery-fails-for-a-row-that-is-dropped.md)
 - Fixed: [A subquery that is a key of `GROUP BY` was `42803` in `HAVING`, or within an output](subquery-key-is-found-only-in-the-select-list.md)
 - Fixed: [A subquery with `UNION` or `*` lost its column's name, so `ORDER BY` took another column](subquery-loses-its-columns-name.md)
 - Fixed: [A write's subquery took an inner table for the written row's column of the same name](subquery-takes-a-table-for-the-rows-column.md)
@@ -465,12 +455,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A `UNION` took a bare parameter for text](union-takes-a-parameter-for-text.md)
 - Fixed: [A unique index of another equality skipped the sort](unique-index-of-another-equality-skips-the-sort.md)
 - Fixed: [A table whose rows an unknown extension keeps was shown with only its heap's](unknown-extension-keeps-a-tables-rows.md)
-- **Open:** [A view's unread aggregate of a revoked function closes the view](unread-aggregate-of-a-revoked-function-closes-its-view.md)
 - Fixed: [An unread call or cast failed for a row that the source never reaches](unread-column-now-fails-for-rows-never-reached.md)
 - Fixed: [An unread column with a revoked built-in function closes its view](unread-column-with-a-revoked-built-in-closes-its-view.md)
 - Fixed: [A view's unread column needs the right to its function](unread-column-with-a-revoked-function-closes-its-view.md)
 - Fixed: [An unrelated migration aborted a report on a view](unrelated-migration-aborts-a-report-on-a-view.md)
-- **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
 - Fixed: [An unused window's keys were never computed](unused-windows-keys-are-not-computed.md)
 - Fixed: [A table was counted only after an insert](updates-and-deletes-start-no-count.md)
 - Fixed: [An upgrade from 0.1.0 changed a view's meaning](upgrade-changes-a-views-meaning.md)
@@ -646,6 +634,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Only a view that was printed alone gave way to a migration](batch-of-views-does-not-give-way.md)
 - **Open:** [The end of a busy table's copy can hold one snapshot for long](busy-tables-copy-holds-one-long-snapshot.md)
 - Fixed: [A decoder on an empty disk that changes to `--read wal` leaves its logical slot behind](change-of-front-end-leaves-our-slot.md)
+- **Open:** [An identity that `--set-replica-identity` chose fails a later `DROP NOT NULL`](chosen-identity-fails-a-later-drop-not-null.md)
+- **Open:** [An identity that `--set-replica-identity` chose fails updates once its index is dropped](chosen-identity-outlasts-a-primary-key.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](commits-with-an-origin-use-up-transaction-ids.md)
 - **Open:** [The end of a copy can make a `VACUUM FULL` on the source fail](copy-can-fail-a-vacuum-full.md)
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
@@ -660,6 +650,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [An event trigger can keep a table that has lost its key in the publication, where its updates fail](event-trigger-keeps-a-keyless-table-published.md)
 - Fixed: [A decoder's first start dropped the publication that a restore was filling](first-start-drops-a-restored-publication.md)
 - Fixed: [A fresh copy of all tables can deadlock with a migration that drops tables](fresh-copy-deadlocks-with-a-migration.md)
+- **Open:** [An idle decoder fires the source's login trigger every second](idle-decoder-fires-the-login-trigger.md)
 - Fixed: [`idle_replication_slot_timeout` ruined our slot on a standby for good](idle-timeout-ruins-the-standbys-slot.md)
 - Fixed: [While the list of large objects was locked, the source logged an error each second](locked-large-objects-fill-the-sources-log.md)
 - Fixed: [With `pgoutput`, the slot of a renamed database kept WAL without a cap](logical-slot-of-a-renamed-database-has-no-cap.md)
@@ -670,6 +661,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After `pg_upgrade`, a decoder of the old server could drop another cluster's slot on the new one](old-decoder-drops-a-later-clusters-slot.md)
 - Fixed: [With the optional triggers, every `ALTER TABLE` failed in a session with `standard_conforming_strings = off`](optional-triggers-fail-every-alter-table.md)
 - **Open:** [The optional triggers withdraw a table that a statement only mentions, and slow long scripts](optional-triggers-go-by-a-statements-text.md)
+- **Open:** [The optional triggers miss `SET UNLOGGED` in a SQL procedure](optional-triggers-miss-a-migration-in-a-procedure.md)
+- Fixed: [The optional triggers did not fire under `session_replication_role = replica`](optional-triggers-miss-the-replica-role.md)
 - Fixed: [A paused decoder held the source's shutdown for a minute](paused-decoder-holds-the-sources-shutdown-for-a-minute.md)
 - Fixed: [A decoder that is paused as it reads the catalog keeps its locks on the source](paused-decoder-keeps-mirror-locks.md)
 - Fixed: [A decoder that was paused as it began a copy kept its locks on system catalogs](paused-decoder-locks-catalogs-in-a-copy.md)
@@ -677,6 +670,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A decoder that was paused within a reading of the schemas kept its locks on system catalogs for ten seconds](paused-reading-holds-the-catalog.md)
 - Fixed: [Behind a paused standby, the decoder opened sender after sender](paused-standby-is-asked-for-sender-after-sender.md)
 - Fixed: [`source check --queries` left a pooler's session read-only](query-check-makes-a-pooled-session-read-only.md)
+- **Open:** [The physical slot of a renamed database keeps WAL up to `--max-source-wal`](renamed-databases-slot-is-kept.md)
 - Fixed: [`pg_restore --clean` into the source failed because of the decoder](restore-into-the-source-fails.md)
 - Fixed: [A restore without `--clean` failed on the publication of a decoder that was already there](restore-meets-our-publication.md)
 - Fixed: [With `--read wal` or `--publication`, a restored publication of ours failed updates of a table that lost its key](restored-publication-fails-updates.md)
@@ -765,6 +759,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas stopped answering if the source lost the slot and restarted, though it had lost no commit](lost-slot-and-a-restart-stop-replicas.md)
 - Fixed: [Many column grants ended the decoder at every start](many-column-grants-kill-the-decoder-for-good.md)
 - Fixed: [Dozens of tables with a huge enum, made or altered at once, make the decoder panic](many-large-definitions-kill-the-decoder.md)
+- **Open:** [With `pgoutput`, a materialized view that is refreshed faster than it is copied never answers](materialized-view-that-is-refreshed-often-never-answers.md)
 - Fixed: [`max_staleness` refused for ever after a refill from another history](max-staleness-refuses-for-ever-after-a-refill.md)
 - Fixed: [`status` did not say what the mirror lacked, nor that it failed](mirror-trouble-has-no-reason.md)
 - Fixed: [Changing the keys of rows with long values filled a replica's disk for good](moved-keys-fill-the-replicas-disk-for-good.md)
@@ -834,6 +829,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
 - Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
+- **Open:** [With `pgoutput`, a table whose writers take turns with `LOCK TABLE` is never published](table-whose-writers-take-turns-is-never-published.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
 - Fixed: [A standby that took the slot from a decoder paused in its first copy could then wait for that decoder](takeover-of-a-first-copy-may-wait.md)
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
@@ -929,6 +925,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A migration that is rolled back to a savepoint and done again can cost a copy of all tables](migration-done-again-costs-a-copy-of-all.md)
 - Fixed: [Each query of freshet_tables copied the catalog](monitoring-view-copies-the-catalog-outside-the-budget.md)
 - Fixed: [A new label could set a small table aside during its copy](new-label-sets-a-table-aside-during-its-copy.md)
+- **Open:** [With `pgoutput`, a new owner of the publication takes every table from readers during its copy](new-owner-of-the-publication-costs-a-copy-of-all.md)
 - Fixed: [Thousands of small migrations stalled replicas for minutes](new-roles-stall-replicas-for-minutes.md)
 - Fixed: [A replica that crashed soon after a loss raised the alarm for it a second time](old-loss-alarms-a-restarted-replica.md)
 - Fixed: [One error while the last commit was read in the WAL stopped replicas, and cost a copy of all tables](one-failed-reading-costs-a-copy.md)
@@ -1005,6 +1002,22 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [Some windows over small partitions fail with `53200` and do not spill](window-of-small-partitions-does-not-spill.md)
 - Fixed: [Hundreds of jobs that insert the rows of a query take a primary over `--memory`](writes-keep-their-queries-batches.md)
 
+## False errors and refusals
+
+- **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
+- **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
+- **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
+- **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
+- **Open:** [A `%TYPE` variable is refused if a replica cannot run its domain's check](percent-type-of-a-domain-is-newly-refused.md)
+- **Open:** [A prepared statement is denied its type's schema after `SET ROLE`](prepared-statement-loses-its-schema-at-set-role.md)
+- **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
+- **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
+- **Open:** [A revoked overload refuses syntax that calls another](revoked-overload-refuses-syntax-that-calls-another.md)
+- **Open:** [`set_config` of `quote_all_identifiers` is refused beside any column](set-config-of-quoting-is-refused-beside-a-table.md)
+- **Open:** [A subquery fails for a row that a later step drops](subquery-fails-for-a-row-that-is-dropped.md)
+- **Open:** [A view's unread aggregate of a revoked function closes the view](unread-aggregate-of-a-revoked-function-closes-its-view.md)
+- **Open:** [An unused window that names a whole row is refused](unused-window-with-a-whole-row-is-refused.md)
+
 ## Clients and tools
 
 - Fixed: [A decoder that had taken over blamed its own standby for its lag](active-decoder-blames-its-standby.md)
@@ -1053,6 +1066,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A portal that runs `CLOSE` of its own name succeeds](portal-can-close-itself.md)
 - Fixed: [A prepared statement fails once the label that it names is renamed](prepared-statement-fails-once-its-label-is-renamed.md)
 - Fixed: [psql's `\sf` is refused for a function outside the search path](psql-cannot-show-a-function-outside-the-path.md)
+- **Open:** [`source check --queries` lists recorded searches that replicas answer](query-check-lists-searches-that-replicas-answer.md)
 - Fixed: [`source check --queries` passed over a query after a byte-order mark or a line for psql](query-check-passes-a-file-with-a-byte-order-mark.md)
 - Fixed: [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](raise-loses-its-table-and-constraint.md)
 - Fixed: [With `pgoutput`, `pg_restore` had nearly every table excluded](restored-tables-are-taken-for-an-excluded-one.md)
@@ -1083,5 +1097,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`freshet verify` failed beside many rolled-back savepoints](verify-fails-beside-many-savepoints.md)
 - Fixed: [`freshet verify` failed while a spare decoder was down](verify-fails-while-a-spare-decoder-is-down.md)
 - Fixed: [`freshet verify` waited ten minutes at most](verify-waits-ten-minutes-at-most.md)
+- **Open:** [A new table whose first column was widened unseen is taken for an excluded table's partition](widened-column-is-taken-for-a-detachment.md)
 
 <!-- to here. -->
