@@ -183,6 +183,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [591](591-the-whole-text-parser.md) The whole text parser, and other languages
 - [602](602-checking-queries-and-forwarding.md) Checking an application's queries, and a design for forwarding the rest
 - [730](730-which-errors-a-handler-catches.md) A handler catches only an error that is marked as the source's
+- [750](750-arrays-in-loops.md) Arrays in loops
 
 ## Memory
 

@@ -140,6 +140,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 - Fixed: [The built-in primary freed an advisory lock before its holder's commit showed](advisory-lock-is-freed-before-its-holders-commit-shows.md)
 - Fixed: [An aggregate needed the caller's rights to its steps](aggregate-needs-the-callers-rights-to-its-steps.md)
+- Fixed: [An aggregate of an outer column that its function ignores was over the wrong rows](aggregate-of-an-ignored-outer-column-is-over-the-wrong-rows.md)
+- Fixed: [With an excluded column, a subquery's aliases named the next column](aliases-name-the-columns-of-a-star-that-lacks-one.md)
 - Fixed: [An altered built-in configuration of text search was ignored](altered-text-search-is-ignored.md)
 - Fixed: [`= ANY (ARRAY[…])` and `LIKE` found other rows of `citext` and `char`](any-of-an-array-is-taken-for-in.md)
 - Fixed: [An array as a key of `CUBE` was `42601`, and comparing a time with an interval was `42883`](array-in-a-cube-is-called-a-mistake.md)
@@ -237,6 +239,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
 - Fixed: [A handler caught the error of a date that the source reads](handler-catches-a-date-that-the-source-reads.md)
 - Fixed: [A handler caught the error of a row that the source skips](handler-catches-a-row-that-the-source-skips.md)
+- Fixed: [A handler caught an error in an operand that the source never computes](handler-catches-an-error-that-the-source-folds-away.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
 - Fixed: [A handler did not run for an error that the source has in planning](handler-misses-an-error-of-planning.md)
 - Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](handler-that-only-logs-the-message-is-refused.md)
@@ -314,11 +317,14 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A user's aggregate took distinct values before their conversion](own-aggregate-takes-distinct-values-before-their-conversion.md)
 - Fixed: [A row variable ignored its type's own cast](own-cast-is-ignored-for-a-row-variable.md)
 - Fixed: [A literal default was read again by each session that inserts](own-defaults-are-read-again.md)
+- Fixed: [A table that only replicas have hid the source's table of that name](own-table-of-a-replica-hides-a-users.md)
 - Fixed: [With `pg_catalog` late in the search path, a built-in configuration of text search stood in for the source's own](own-text-search-configuration-hides-no-built-in-one.md)
 - Fixed: [A page called its function for rows past its limit](page-calls-its-function-for-rows-past-the-limit.md)
 - Fixed: [Paging changed which rows `DISTINCT ON` kept](paging-changes-the-rows-of-distinct-on.md)
 - Fixed: [A parameter in a `FILTER` lost its time of day](parameter-in-a-filter-loses-its-time-of-day.md)
+- Fixed: [A parameter that took a domain was rounded for only one of its uses](parameter-is-not-given-the-domain-of-its-call.md)
 - Fixed: [A parameter that was declared as `"char"` or `name` kept all its text](parameter-of-a-short-string-type-is-not-cut.md)
+- Fixed: [A function's parameter named `tableoid` or `"$1"` was taken for something else](parameter-passes-for-a-system-column.md)
 - Fixed: [A parameter that a subquery shares could not have two integer types beside it](parameter-shared-with-a-subquery.md)
 - Fixed: [A function in a parenthesised join did not see the table before it](parenthesised-join-does-not-see-the-table-before-it.md)
 - Fixed: [The parser read some rare forms otherwise than PostgreSQL](parser-reads-rare-forms-otherwise.md)
@@ -366,6 +372,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A resumed reload doubled the rows whose keys it changed](resumed-reload-doubles-rekeyed-rows.md)
 - Fixed: [`RETURN QUERY` lost its rows before a caught error](return-query-loses-its-rows-before-a-caught-error.md)
 - Fixed: [A `name` or a `"char"` that a function returned was sorted and compared as text](returned-name-sorts-as-text.md)
+- Fixed: [PL/pgSQL's `RETURN` converted a row whose fields had other types](returned-row-is-cast-to-the-result.md)
 - Fixed: [A returned row was printed in the function's time zone](returned-row-is-printed-in-the-functions-time-zone.md)
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
@@ -396,6 +403,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A `LIMIT` took any rows of a series or of `VALUES` beside a correlated subquery](series-loses-its-order-beside-a-subquery.md)
 - Fixed: [A restored server that allowed no sender left lost commits showing](server-with-no-sender-hides-a-restore.md)
 - Fixed: [After a rollback, a session saw less than it had just seen](session-goes-back-after-rollback.md)
+- Fixed: [`set_config` beside `OFFSET` set nothing, and a call that was only planned set something](set-config-in-a-skipped-row-sets-nothing.md)
 - Fixed: [`set_config` took effect late, or not at all](set-config-is-late-or-dropped.md)
 - Fixed: [A statement or cursor misses a change of `quote_all_identifiers`](set-config-misses-quote-all-identifiers.md)
 - Fixed: [`set_config` of a subquery was refused beside `LIMIT 1`](set-config-of-a-subquery-with-limit-is-refused.md)
@@ -424,6 +432,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A standby that was always a second behind was never waited for](standby-a-second-behind-is-never-waited-for.md)
 - Fixed: [A standby that stalled as the decoder reconnected was given up in silence](standby-is-given-up-in-silence-at-a-reconnection.md)
 - Fixed: [A standby of another history counted as having received our commits](standby-of-another-history-counts-as-having-received.md)
+- Fixed: [`r.*` in a function was taken for a table's columns, where `r` is a variable](star-of-a-variable-is-taken-for-a-tables.md)
 - Fixed: [A function's `*` was refused for another table's excluded column](star-of-another-table-is-refused-in-a-function.md)
 - Fixed: [A replica that started behind a lagging standby answered without earlier commits](starting-replica-answers-behind-a-lagging-standby.md)
 - Fixed: [A `FOR UPDATE` portal that locks step by step tested each row twice](stepping-portal-tests-rows-twice.md)
@@ -919,6 +928,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [One open snapshot makes a replica's memory grow with every large transaction](long-report-pins-replica-memory.md)
 - Fixed: [Dozens of statements that compute for long on one row held up other sessions' commits](long-rows-take-all-background-threads.md)
 - Fixed: [A lookup in a grouped view became a report](lookup-in-a-grouped-view-scans-the-table.md)
+- Fixed: [A loop over an array took time by the square of its length](loop-over-an-array-takes-quadratic-time.md)
 - **Open:** [Many partitions of many columns take the decoder beyond `--memory`](many-columns-overrun-decoder-memory.md)
 - Fixed: [With 300 open jobs, two leaders held 292 and 286 MB of `--memory 256MB`](many-jobs-take-a-leader-over-its-budget.md)
 - Fixed: [Hundreds of bulk inserts that waited for one row could take a primary over `--memory`](many-waiting-inserts-pass-the-budget.md)
