@@ -79,7 +79,10 @@ impl Pair {
     }
 
     async fn plan(&self, query: &str) -> String {
-        try_sql(&self.trio.catch_up(&self.trio.replica).await, &format!("EXPLAIN {query}")).await.unwrap().join("\n")
+        let (replica, explain) = (self.trio.catch_up(&self.trio.replica).await, format!("EXPLAIN {query}"));
+        // The first waits for any copy. If that ends between its two planners, it is planned as a report.
+        try_sql(&replica, &explain).await.unwrap();
+        try_sql(&replica, &explain).await.unwrap().join("\n")
     }
 }
 
