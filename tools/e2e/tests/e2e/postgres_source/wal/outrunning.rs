@@ -228,6 +228,9 @@ async fn such_a_savepoint_loses_no_row_when_two_cursors_read_its_job() {
             write_unnamed(&trio).await;
         }
         trio.pass_rounds(3).await;
+        // There is a second cursor only if a commit within the slot proves the history.
+        trio.run("INSERT INTO steps VALUES (0)").await;
+        trio.catch_up(&trio.replica).await;
         trio.decoder.terminate().await;
         if is_savepoint_old {
             trio.decoder.restart().await;
@@ -241,5 +244,6 @@ async fn such_a_savepoint_loses_no_row_when_two_cursors_read_its_job() {
         }
         trio.assert_returns("steps").await;
         trio.assert_returns("orders").await;
+        assert_mentions(&trio.decoder.log(), &["reading the open jobs again"]);
     }
 }
