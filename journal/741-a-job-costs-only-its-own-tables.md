@@ -52,3 +52,10 @@ Files are listed and not tables, since the job's locks keep them their tables' u
 - While the second cursor reads, the slot goes no further than where the first began.
 - The counts that a resumed job keeps for its savepoints stay in memory, at some ten bytes each.
 - More than 4,096 old transactions at once still hold the slot.
+
+## Measured
+
+300 idle jobs of 5,000 savepoints, two decoders of 256 MB, a cap of 1 GB, and 1.6 GB of other WAL. One run of a quick build, on 32 cores at a load of 140. All rows were right, and nothing was copied.
+The slot held at most 628 MiB, a decoder at most 141 MiB, and the worst lag without a fault was 1.6 s. All 300 resumed at each of three takeovers, but commits waited 14 to 17 s.
+That run asked the source about all 1.5 million savepoints, which is the likely cause.
+It is now asked about each job's last one, and about the others only if that has aborted.

@@ -91,10 +91,10 @@ impl ResumingJobs {
         self.unread.len() == 0 && self.batch.is_empty()
     }
 
-    /// Reads the next few jobs, and aborts those that cannot go on. Returns the subtransactions that have rows before
-    /// the bookmarks of the others. The frame must not be full.
+    /// Reads the next few jobs, and aborts those that cannot go on. Returns the subtransactions that wrote last
+    /// before the bookmarks of the others. The frame must not be full.
     pub fn read_some(&mut self, Translator { log, budget, .. }: &mut Translator) -> Result<Vec<SourceXid>> {
-        let (mut bytes, mut subxids) = (0, Vec::new());
+        let (mut bytes, mut writers) = (0, Vec::new());
         while bytes <= budget.share_bytes.min(BATCH_BYTES_MAX)
             && let Some(bookmark) = self.unread.next()
         {
@@ -102,7 +102,8 @@ impl ResumingJobs {
             match self.read(&bookmark, packed, log) {
                 Ok(mut job) => {
                     bytes += bookmark.state.len() + job.heading.state_bytes;
-                    subxids.extend(job.state.transaction.all_subtransactions()?);
+                    // This also has them all counted, and so parked.
+                    writers.extend(job.state.transaction.all_subtransactions()?.first());
                     self.batch.push(job);
                 }
                 Err(why) => {
@@ -111,7 +112,15 @@ impl ResumingJobs {
                 }
             }
         }
-        Ok(subxids)
+        Ok(writers)
+    }
+
+    /// All the subtransactions of those jobs whose last writers have `aborted`. A rollback voids a suffix of its
+    /// job's changes, so the source need not be asked about any other's.
+    pub fn subtransactions_before(&mut self, aborted: &[SourceXid]) -> Result<Vec<SourceXid>> {
+        let jobs = self.batch.iter_mut().map(|job| &mut job.state.transaction);
+        let each = jobs.filter(|job| aborted.contains(&job.writer())).map(|job| job.all_subtransactions());
+        Ok(each.collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// Fails with the reason why the job cannot go on.

@@ -336,7 +336,8 @@ async fn resume_jobs(Translation { session, translator, outlet, .. }: &mut Trans
         if translator.log.is_frame_full() {
             outlet.send(&mut translator.log).await?;
         }
-        let subxids = jobs.read_some(translator)?;
+        let writers = jobs.read_some(translator)?;
+        let subxids = jobs.subtransactions_before(&aborted_among(&mut outlet.sql, &writers).await?)?;
         jobs.cut_back(aborted_among(&mut outlet.sql, &subxids).await?, translator)?;
     }
     let mut resumed = jobs.finish(translator);

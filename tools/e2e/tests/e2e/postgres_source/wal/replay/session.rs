@@ -192,7 +192,8 @@ impl<'a> Session<'a> {
 
         let mut jobs = ResumingJobs::new(bookmarks, states, format!("{server_start:?}"));
         while !jobs.is_done() {
-            let aborted = aborted_among(jobs.read_some(&mut translator).unwrap(), scene);
+            let writers = aborted_among(jobs.read_some(&mut translator).unwrap(), scene);
+            let aborted = aborted_among(jobs.subtransactions_before(&writers).unwrap(), scene);
             jobs.cut_back(aborted, &mut translator).unwrap();
         }
         let resumed = jobs.finish(&translator);
