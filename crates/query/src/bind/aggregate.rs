@@ -366,6 +366,7 @@ impl Binder<'_> {
                 let joined = self.fold_in_order(string_agg::string_agg_udaf(), args, Text, &feed).expr;
                 Ok(Typed::new(cast(joined, data_type(Text)), Text))
             }
+            ("string_agg", Type::Bytea, [_]) => Err(SqlError::unsupported("string_agg of bytea")),
             _ => check_known([ty]).and(Err(no_such_function(name, args))),
         }
     }

@@ -70,7 +70,8 @@ impl Binder<'_> {
             }
             FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Identifier(name)))
                 if attributes().all(|column| column.is_later || column.name != identifier(name))
-                    && !self.is_outer_column(&identifier(name)) =>
+                    && !self.is_outer_column(&identifier(name))
+                    && !self.may_mean_excluded(&identifier(name)) =>
             {
                 name
             }

@@ -174,19 +174,22 @@ impl Binder<'_> {
         if table.is_none() && self.is_outer_column(&name) {
             return Err(SqlError::unsupported("a subquery that refers to the row being written"));
         }
-        for scope in self.scopes.iter().rev().filter(|_| table.is_none()) {
+        let is_table = |scope: &Scope| scope.attributes.iter().any(|column| column.table.as_ref() == Some(&name));
+        let is_table = table.is_none() && (self.scopes.iter().any(is_table) || self.empty_tables.contains(&name));
+        // On the source a column comes before any table's whole row.
+        if is_table && self.may_mean_excluded(&name) {
+            return Err(excluded::refusal(&name));
+        }
+        for scope in self.scopes.iter().rev().filter(|_| is_table) {
             let row: Vec<_> = scope.attributes.iter().filter(|column| column.table.as_ref() == Some(&name)).collect();
             // The whole row of a function that has one column is its value.
             if let [only @ Attribute { is_function_value: true, .. }] = row[..] {
                 return self.column(&[path[0].clone(), ast::Ident::with_quote('"', &only.name)]);
             }
         }
-        let is_table = |scope: &Scope| scope.attributes.iter().any(|column| column.table.as_ref() == Some(&name));
         Err(match table {
             Some(table) => table.not_in_from(),
-            None if self.scopes.iter().any(is_table) || self.empty_tables.contains(&name) => {
-                SqlError::unsupported("using a whole row as a value")
-            }
+            None if is_table => SqlError::unsupported("using a whole row as a value"),
             None => undefined_column(&name, format_args!("\"{name}\"")),
         })
     }

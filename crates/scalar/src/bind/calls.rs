@@ -92,8 +92,16 @@ impl Binder<'_> {
             }
             ("nullif", 2) => self.null_if(arguments),
             (_, 1) if let Some(ty) = CALLED_CASTS.into_iter().find(|ty| catalog_name(*ty) == name) => {
+                // PostgreSQL has functions of these names for them.
+                if (is_integer(ty) || matches!(ty, Type::Float4 | Type::Float8))
+                    && matches!(arguments[0].ty, Some(Type::Jsonb | Type::Bytea))
+                {
+                    return Err(refuse());
+                }
                 Ok(Typed::new(self.coerce(arguments.remove(0), ty, Coercion::Explicit)?, ty))
             }
+            // It may be the id of a transaction.
+            ("age", 1) if matches!(arguments[0].ty, Some(Type::Oid(_))) => Err(refuse()),
             ("age", 1) => {
                 let today = self.call("current_date", Vec::new())?;
                 self.call("age", vec![today, arguments.remove(0)])

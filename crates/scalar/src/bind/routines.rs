@@ -7,6 +7,7 @@ use freshet_syntax::SPREAD_ARGUMENT;
 use freshet_syntax::error::syntax_error;
 use freshet_syntax::quote::is_syntax;
 use freshet_syntax::types::type_name;
+use freshet_types::database::View;
 use freshet_types::overrides::CalledType;
 use freshet_types::routine::{MovingForm, Parameter, Routine};
 use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, TableName, Type, Value};
@@ -27,6 +28,7 @@ use crate::routines::{
     Argument, Caller, Choice, Descriptor, Member, Origin, Returned, RoutineCall, RoutineUse, Shape, Types, candidates,
     choose, choose_beside_built_in, hides_table, ignores_a_parameter, is_polymorphic, is_polymorphic_array,
     is_printed_alike, may_reach_further, members_of, names_built_in, parse_expression, record_type, row_tables,
+    uses_only_fields,
 };
 use crate::{Expr, Volatility, identifier, type_of};
 
@@ -404,11 +406,29 @@ impl<'a> Binder<'a> {
         };
         let input_types = Vec::from_iter(inputs.iter().zip(routine.inputs()).map(parameter));
         check_rows_keep_their_zone(routine, &input_types)?;
+        if let Some(view) = view {
+            self.check_partial_rows(routine, &input_types, view)?;
+        }
         let returned = self.returned(&types, &inputs, definitions)?;
         let mut call = RoutineCall::new(choice.routine.clone(), input_types, returned, shape, collation, named)?;
         call.is_volatile = self.may_differ(routine);
         self.draws += usize::from(call.is_volatile);
         Ok((call, inputs))
+    }
+
+    /// Fails if the function could tell that a row which it is given lacks an excluded column.
+    fn check_partial_rows(&self, routine: &Routine, inputs: &[Descriptor], view: &dyn View) -> SqlResult<()> {
+        for (place, input) in inputs.iter().enumerate() {
+            let Some(name) = source_name(input.ty).filter(|_| fields_of(input.ty).is_some()) else { continue };
+            let name = TableName::new(&*name.schema, &*name.name);
+            if view.table(&name.spelled())?.is_some_and(|table| !table.excluded_columns.is_empty())
+                && !uses_only_fields(routine, place, self.locale.conventions)
+            {
+                let what = format!("function {}, which uses a whole row that has an excluded column,", routine.name);
+                return Err(SqlError::unsupported(what).with_hint("It may use the other columns by their names."));
+            }
+        }
+        Ok(())
     }
 
     /// Whether two calls with the same arguments may give different results within a statement.

@@ -11,6 +11,7 @@ mod extensions;
 mod formatting;
 mod interval;
 mod json;
+mod lacking;
 mod math;
 mod network;
 mod ordered;
@@ -209,9 +210,10 @@ impl Function {
             let names = given.iter().map(|ty| ty.map_or_else(|| "unknown".to_owned(), |ty| type_name(unbounded(ty))));
             format!("{name}({})", names.collect::<Vec<_>>().join(", "))
         };
+        let is_lacking = || lacking::FUNCTIONS.iter().any(|it| it.name == name && it.score(given).is_some());
         match scored.min_by_key(|(score, _)| Reverse(*score)) {
             Some((_, function)) if function.body.is_some() => Ok(function),
-            None if Function::exists(name) => {
+            None if Function::exists(name) && !is_lacking() => {
                 Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {} does not exist", signature()))
                     .with_hint("Cast the arguments to types that it takes."))
             }

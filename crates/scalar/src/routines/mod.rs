@@ -43,7 +43,7 @@ pub use self::immutable::{depends_on_session, is_same_everywhere};
 pub use self::origin::Origin;
 pub(crate) use self::output::{Returned, Shape};
 pub(crate) use self::resolve::{Argument, Choice, choose, choose_beside_built_in, is_printed_alike};
-pub(crate) use self::sql_body::{ignores_a_parameter, only_expression, parse_expression};
+pub(crate) use self::sql_body::{ignores_a_parameter, only_expression, parse_expression, uses_only_fields};
 pub(crate) use self::types::{Types, is_polymorphic, is_polymorphic_array};
 pub(crate) use self::variables::{Precedence, Variable, absent_field};
 pub use self::variables::{fields_of_star, hides_table, is_named_as_system_column, is_variable};

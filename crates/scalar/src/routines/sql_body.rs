@@ -1,5 +1,6 @@
 //! Parses the statements of a function, and the body of one in the language SQL.
 
+use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -10,7 +11,8 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::Conventions;
 use sqlparser::ast::{self, SelectItem};
 
-use super::variables::{Meaning, Precedence, mark, mark_stars, parameter_of};
+use super::variables::{Meaning, Precedence, Variable, mark, mark_stars, parameter_of};
+use crate::unparenthesized;
 
 /// Parses a statement that must only read.
 pub fn parse_read(text: &str) -> SqlResult<ast::Query> {
@@ -137,6 +139,31 @@ pub fn ignores_a_parameter(routine: &Routine, conventions: Conventions) -> bool 
         syntax::walk::visit_expressions(&body, find).is_break()
     };
     !(0..routine.inputs().count()).all(is_named)
+}
+
+/// Whether the body is in SQL, and does nothing with the input at `place` but take fields of it by their names.
+pub fn uses_only_fields(routine: &Routine, place: usize, conventions: Conventions) -> bool {
+    let is_whole =
+        |it: &ast::Expr| parameter_of(it) == Some(place) && Variable::of(it).is_none_or(|it| it.fields.is_empty());
+    let has_only_fields = |mut query: ast::Query| {
+        // Each `(row).field` has one of the uses of the whole row within it.
+        let (mut uses, mut uses_for_fields) = (0, 0);
+        let ControlFlow::<Infallible>::Continue(()) = syntax::walk::visit_expressions(&query, |expr| {
+            uses += usize::from(is_whole(expr));
+            if let ast::Expr::CompoundFieldAccess { root, access_chain } = expr
+                && let [ast::AccessExpr::Dot(ast::Expr::Identifier(_)), ..] = &access_chain[..]
+            {
+                uses_for_fields += usize::from(is_whole(unparenthesized(root)));
+            }
+            ControlFlow::Continue(())
+        });
+        mark_stars(&mut query, Precedence::Column, |path| {
+            uses += usize::from(parameter(routine, path).is_some_and(|it| it.parameter == place));
+            None
+        });
+        uses == uses_for_fields
+    };
+    routine.language == "sql" && queries(routine, conventions).is_ok_and(|all| all.into_iter().all(has_only_fields))
 }
 
 /// Parses an expression that stands alone, such as a parameter's default.

@@ -72,7 +72,10 @@ fn without(a: Arguments<'_>, names: &[Option<&str>]) -> SqlResult<Value> {
 }
 
 fn edited(a: Arguments<'_>, change: Edit) -> SqlResult<Value> {
+    let may_add = matches!(change, Edit::Set { may_add: true, .. });
     match a.jsonb(0)? {
+        // PostgreSQL does not read the path then, which may be one for an object.
+        Jsonb::Array(items) if items.is_empty() && !may_add => a.jsonb_value(Jsonb::Array(items)),
         mut document @ (Jsonb::Object(_) | Jsonb::Array(_)) => {
             edit(&mut document, &a.texts(1)?, change).and_then(|()| a.jsonb_value(document))
         }

@@ -158,7 +158,8 @@ impl QueryBinder<'_> {
 
     /// What the whole row that goes by `alias` is, if it is a table's or a view's. Any other is left to the query engine.
     pub(super) fn row_shape(&self, alias: &ast::Ident) -> Option<RowShape> {
-        let table = Reference::of_path(std::slice::from_ref(alias)).ok()?;
+        let table =
+            Reference::of_path(std::slice::from_ref(alias)).ok().filter(|it| !self.may_mean_excluded(&it.table))?;
         let (names, at) =
             self.levels.iter().rev().find_map(|level| Some((&level.names, level.names.relation(&table)?)))?;
         Some(RowShape {

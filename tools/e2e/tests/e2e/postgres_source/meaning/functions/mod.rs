@@ -7,6 +7,7 @@ mod declared_types;
 mod effects;
 mod everyday_forms;
 mod exact_types;
+mod excluded_columns;
 mod handlers;
 mod hidden_values;
 mod kept_plans;

@@ -249,3 +249,22 @@ async fn aliases_do_not_name_by_place_the_columns_of_a_star_that_lacks_one() {
     ];
     Login { trio: &trio, user: "freshet" }.assert_alike(&everyday, &rare).await;
 }
+
+#[tokio::test]
+async fn a_valid_call_of_a_built_in_function_is_not_blamed() {
+    let everyday = [
+        "SELECT '[]'::jsonb #- '{a}', jsonb_set('[]', '{a}', '1', false), jsonb_set('[]', '{0}', '1')",
+        "SELECT gcd(true, 8)",
+    ];
+    let rare = [
+        "SELECT gcd(total::numeric, 8), lcm(total::numeric, 8) FROM orders",
+        "SELECT bit_length('a'::bytea)",
+        "SELECT trim('x'::bytea FROM 'xax'::bytea)",
+        "SELECT pg_size_pretty(sum(total::int8)) FROM orders",
+        "SELECT make_timestamptz(2024, 1, 1, 0, 0, 0, 'UTC')",
+        "SELECT int4('1'::jsonb)",
+        "SELECT age(NULL::xid)",
+        "SELECT string_agg('a'::bytea, 'b'::bytea) FROM orders",
+    ];
+    assert_alike("", &everyday, &rare).await;
+}
