@@ -22,4 +22,7 @@ There are two questions, and both are now answered by "no" unless there is a pro
 
 The count shows that no condition fails, in the order that the replica takes. It does not see a view's columns, so a view is in doubt.
 Of about 200 further calls beneath a handler, compared with PostgreSQL 18, two were still wrong: a vertical tab before a number, and `x::int > 0 OR true`. Both are now refused.
+A later model-run test found that a missed operand is a leak too: `NOT EXISTS (SELECT FROM banned WHERE id = uid())` passed on an empty table, where the source fails to plan it and its handler denies.
+So operands are sought in `ON`, in every kind of comparison, in calls of stable functions, and in views and policies four deep. Those of views and policies are parsed at each run beneath a handler.
+A constant that fails and rests on no variable, such as `1 / 0`, is still computed only if a row needs it.
 Calls more than three deep run nothing again, so only their plain expressions are trusted.

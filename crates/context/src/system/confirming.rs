@@ -37,7 +37,9 @@ const MARKED: [(&str, &[&str]); 5] = [
 /// Whether a change of this column of the mirror is ordered with the commits around it.
 pub(super) fn is_marked(relation: &TableName<'_>, column: &str) -> bool {
     match &*relation.schema {
-        ANSWERS => ["regclass", "regtype", "regnamespace", "regrole", "format_type"].contains(&&*relation.table),
+        ANSWERS => {
+            ["regclass", "regconfig", "regtype", "regnamespace", "regrole", "format_type"].contains(&&*relation.table)
+        }
         _ => MARKED.iter().any(|(name, columns)| *name == relation.table && columns.contains(&column)),
     }
 }

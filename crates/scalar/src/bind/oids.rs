@@ -174,6 +174,8 @@ impl Binder<'_> {
     pub(super) fn as_argument_of(&mut self, function: &str, value: Typed) -> SqlResult<Typed> {
         let writes = function.contains("json") && !value.is_vector()
             || ["format", "concat_ws", "quote_literal", "quote_nullable"].contains(&function)
+            // These know a configuration by its name.
+            || (function.contains("to_ts") || function == "ts_headline") && value.ty == Some(Type::Oid(OidKind::Config))
             || function == "array_to_string" && value.ty.and_then(named_kind).is_some();
         if writes { self.oid_as_name(value) } else { Ok(value) }
     }

@@ -16,19 +16,24 @@
 use std::ops::ControlFlow;
 
 use freshet_context::Context;
-use freshet_context::namespace::{PG_CATALOG, Reference};
+use freshet_context::hidden::is_restricted;
+use freshet_context::lookup::{Allowed, Found};
+use freshet_context::namespace::{PG_CATALOG, Reference, is_reserved};
 use freshet_syntax::{parse_query, walk};
 use freshet_types::{SqlError, SqlState};
-use sqlparser::ast::{self, BinaryOperator, Expr, SetExpr, TableFactor, Visitor};
+use sqlparser::ast::{self, BinaryOperator, Expr, FunctionArguments, SetExpr, TableFactor, Visitor};
 
 use super::definitions::{Caller, candidates};
-use super::folding::{folded_parts, has_any, is_subquery};
+use super::folding::{First, folded_parts, has_any, is_subquery};
 use super::origin::Origin;
 use crate::name_in_schema;
 
 /// The codes, or their classes, that tell a client that its statement was cancelled or is to be run again: later, or
 /// for a write on the source. The last is a refusal already.
 const PASSED_ON: [&str; 7] = ["08", "25006", "40", "53", "55006", "57", "0A"];
+
+/// How deep views and policies are searched for parts. They may form a loop.
+const DEFINITIONS_DEPTH_MAX: u32 = 4;
 
 /// Whether an error keeps its code even where a handler would have met it.
 pub fn is_passed_on(error: &SqlError, context: &Context) -> bool {
@@ -44,7 +49,8 @@ pub fn counts_of_rows(query: &ast::Query) -> Option<Vec<ast::Query>> {
         let mut counts = Vec::new();
         let count = |expr: &Expr| {
             match expr {
-                Expr::Subquery(inner) => {
+                Expr::Subquery(inner)
+                | Expr::Function(ast::Function { args: FunctionArguments::Subquery(inner), .. }) => {
                     counts.extend(counts_of_rows(inner).map_or(ControlFlow::Break(()), ControlFlow::Continue)?)
                 }
                 // The source stops these at the first row that decides them.
@@ -55,7 +61,7 @@ pub fn counts_of_rows(query: &ast::Query) -> Option<Vec<ast::Query>> {
         };
         return walk::visit_expressions(query, count).is_continue().then_some(counts);
     }
-    let is_named = |it: &TableFactor| matches!(it, TableFactor::Table { .. });
+    let is_named = |it: &TableFactor| matches!(it, TableFactor::Table { .. } | TableFactor::UNNEST { .. });
     let has_subquery = select.projection.iter().any(|item| has_any(item, is_subquery))
         || query.order_by.as_ref().is_some_and(|order| has_any(order, is_subquery));
     (relations(select).all(is_named) && !has_subquery).then(|| vec![count(&select.from, select.selection.as_ref())])
@@ -70,40 +76,58 @@ pub fn may_read_view(query: &ast::Query, context: &Context) -> bool {
     walk::visit_relations(query, find).is_break()
 }
 
-/// A query for each part of `query` that the source runs before it tries any row, with calls of its own functions too.
-pub fn first_parts(query: &ast::Query, is_printed: bool, context: &Context) -> Vec<ast::Query> {
+/// A query for each part of `query` that [the source computes first](super::folding), with calls of its own functions too.
+pub fn first_parts(query: &ast::Query, origin: &Origin, has_met_row: bool, context: &Context) -> Vec<ast::Query> {
     let is_stable = |name: &ast::ObjectName| {
-        let caller = Caller { context, view: context.frame.view()?, is_printed };
+        let caller = Caller { context, view: context.frame.view()?, is_printed: origin.within().is_some() };
         let all = candidates(&Reference::within(name, context.database_name()).ok()?, caller).ok()?;
         Some(!all.is_empty() && all.iter().all(|routine| routine.volatility != 'v'))
     };
-    // Even a volatile function is called for the first row, if no other condition can come before it.
-    let mut parts = folded_parts(query, &|name, is_alone| is_alone || is_stable(name) == Some(true));
-    let mut select = query.body.as_select();
-    if let Some(Expr::Subquery(inner) | Expr::Exists { subquery: inner, .. }) = super::sql_body::expression_of(query) {
-        select = inner.body.as_select();
-    }
-    if let Some(select) = select
-        && let [TableFactor::Table { args: Some(_), .. } | TableFactor::UNNEST { .. }] =
-            Vec::from_iter(relations(select))[..]
-    {
-        parts.push(count(&select.from, None));
-    }
-    parts
+    folded_parts(query, First { is_stable: &|name| is_stable(name) == Some(true), has_met_row })
 }
 
-/// [`first_parts`] of the policies that hold `query`, each with its origin. The source estimates those as any condition.
-pub fn first_parts_of_policies(query: &ast::Query, origin: &Origin, context: &Context) -> Vec<(ast::Query, Origin)> {
-    let parts_of = |name: &ast::ObjectName| {
-        let (table, within) = (Reference::within(name, context.database_name()).ok()?, origin.within().map(|it| &**it));
-        let policy = table.find_within(within, context, context.frame.view()?).ok()??.policy?;
-        let guarded = parse_query(&format!("SELECT FROM {name} WHERE {}", policy.sql)).ok()?;
-        let origin = Origin::Printed(policy);
-        Some(first_parts(&guarded, true, context).into_iter().map(move |part| (part, origin.clone())))
+/// A query that only runs the function which is all that `query` has in `FROM`, if it has one.
+pub fn only_function(query: &ast::Query) -> Option<ast::Query> {
+    let select = match super::sql_body::expression_of(query) {
+        Some(Expr::Subquery(inner) | Expr::Exists { subquery: inner, .. }) => inner.body.as_select()?,
+        _ => query.body.as_select()?,
+    };
+    let all = Vec::from_iter(relations(select));
+    let is_call = matches!(all[..], [TableFactor::Table { args: Some(_), .. } | TableFactor::UNNEST { .. }]);
+    is_call.then(|| count(&select.from, None))
+}
+
+/// The [`first_parts`] of the views that `query` reads and of the policies that hold it, each with its origin. The source
+/// plans those with the query.
+pub fn first_parts_beneath(
+    query: &ast::Query,
+    origin: &Origin,
+    depth: u32,
+    context: &Context,
+) -> Vec<(ast::Query, Origin)> {
+    let definition = |name: &ast::ObjectName| {
+        let table = Reference::within(name, context.database_name()).ok()?;
+        if !is_restricted(context) && !context.locale.overrides.have_view_named(&table.table) {
+            return None;
+        }
+        match table.find_within(origin.within().map(|it| &**it), context, context.frame.view()?).ok()?? {
+            Allowed { found: Found::View(name, view), .. } if !is_reserved(&name.schema) => {
+                Some((parse_query(&view.sql).ok()?, Origin::Printed(view.into())))
+            }
+            // The table is left out, or its policy would be met again.
+            Allowed { policy: Some(policy), .. } => {
+                let guarded = parse_query(&format!("SELECT FROM (SELECT) AS its_rows WHERE {}", policy.sql)).ok()?;
+                Some((guarded, Origin::Printed(policy)))
+            }
+            _ => None,
+        }
     };
     let mut parts = Vec::new();
     let _ = walk::visit_relations(query, |name| {
-        parts.extend(parts_of(name).into_iter().flatten());
+        if let Some((inner, origin)) = definition(name).filter(|_| depth < DEFINITIONS_DEPTH_MAX) {
+            parts.extend(first_parts(&inner, &origin, false, context).into_iter().map(|part| (part, origin.clone())));
+            parts.extend(first_parts_beneath(&inner, &origin, depth + 1, context));
+        }
         ControlFlow::<()>::Continue(())
     });
     parts

@@ -22,13 +22,18 @@ use sqlparser::ast::{
 use super::variables::parameter_of;
 use crate::{Function, Volatility, name_in_schema, unparenthesized};
 
-/// Says whether a call by this name, which is no built-in function's, is sure to be made before any row. It is told
-/// whether the call stands in a query's only condition.
-pub type IsMadeFirst<'a> = &'a dyn Fn(&ast::ObjectName, bool) -> bool;
+/// What counts as computed before any row, beside constants and built-in functions that are not volatile.
+#[derive(Clone, Copy)]
+pub struct First<'a> {
+    /// Whether a name means only stable functions of the source's.
+    pub is_stable: &'a dyn Fn(&ast::ObjectName) -> bool,
+    /// Whether a row is known to have come. In a query's only condition, any call or subquery has then been run for it.
+    pub has_met_row: bool,
+}
 
 /// A query for each such part of `query`, with the same parameters.
-pub fn folded_parts(query: &ast::Query, is_made_first: IsMadeFirst<'_>) -> Vec<ast::Query> {
-    let mut estimated = Estimated { operands: Vec::new(), is_made_first };
+pub fn folded_parts(query: &ast::Query, first: First<'_>) -> Vec<ast::Query> {
+    let mut estimated = Estimated { operands: Vec::new(), first };
     let _ = walk::visit(query, &mut estimated);
     let mut finder = Finder { estimated: estimated.operands, ..Finder::default() };
     finder.visit_children(query, 0);
@@ -71,32 +76,43 @@ pub fn is_subquery(expr: &Expr) -> bool {
         || matches!(expr, Expr::Function(ast::Function { args: FunctionArguments::Subquery(_), .. }))
 }
 
-/// Gathers the stable operands that a `WHERE` compares with something of a row.
+/// Gathers the stable operands that a `WHERE` or an `ON` compares with something of a row.
 struct Estimated<'a> {
     /// Their addresses in the tree.
     operands: Vec<*const Expr>,
-    is_made_first: IsMadeFirst<'a>,
+    first: First<'a>,
 }
 
 impl Estimated<'_> {
     fn gather(&mut self, condition: &Expr, is_alone: bool) {
-        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-        let operands = match unparenthesized(condition) {
-            Expr::BinaryOp { left, op: And | Or, right } => {
+        let operands: Vec<&Expr> = match unparenthesized(condition) {
+            Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
                 return [left, right].into_iter().for_each(|it| self.gather(it, false));
             }
-            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
-            | Expr::AnyOp { left, right, .. } => [&**left, &**right],
+            Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => return self.gather(expr, is_alone),
+            Expr::BinaryOp { left, right, .. }
+            | Expr::AnyOp { left, right, .. }
+            | Expr::AllOp { left, right, .. }
+            | Expr::IsDistinctFrom(left, right)
+            | Expr::IsNotDistinctFrom(left, right)
+            | Expr::Like { expr: left, pattern: right, .. }
+            | Expr::ILike { expr: left, pattern: right, .. } => vec![left, right],
+            Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+            Expr::InList { expr, list, .. } => list.iter().chain([&**expr]).collect(),
             _ => return,
         };
-        let is_stable = |expr: &Expr| {
-            rests_on_no_row(expr, |name| match built_in_volatility(name) {
-                Some(volatility) => volatility != Volatility::Volatile,
-                None => (self.is_made_first)(name, is_alone),
-            })
+        let is_run = is_alone && self.first.has_met_row;
+        let may_call = |name: &ast::ObjectName| match built_in_volatility(name) {
+            Some(volatility) => volatility != Volatility::Volatile,
+            None => is_run || (self.first.is_stable)(name),
         };
-        let found = operands.into_iter().filter(|it| is_stable(it) && !is_constant(it));
-        let found = Vec::from_iter(found.map(std::ptr::from_ref));
+        let is_first = |operand: &Expr| match unparenthesized(operand) {
+            Expr::Subquery(query) => {
+                is_run && super::sql_body::expression_of(query).is_some_and(|it| rests_on_no_row(it, may_call))
+            }
+            _ => rests_on_no_row(operand, may_call) && !is_constant(operand),
+        };
+        let found = Vec::from_iter(operands.into_iter().filter(|it| is_first(it)).map(std::ptr::from_ref));
         self.operands.extend(found);
     }
 }
@@ -105,8 +121,16 @@ impl Visitor for Estimated<'_> {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        use ast::JoinOperator::{Inner, Join, Left, LeftOuter, Right, RightOuter};
         if let (Some(condition), [first, others @ ..]) = (&select.selection, &select.from[..]) {
             self.gather(condition, others.is_empty() && first.joins.is_empty());
+        }
+        for join in select.from.iter().flat_map(|it| &it.joins) {
+            if let Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) = &join.join_operator
+                && let ast::JoinConstraint::On(condition) = on
+            {
+                self.gather(condition, false);
+            }
         }
         ControlFlow::Continue(())
     }

@@ -15,10 +15,10 @@ use parking_lot::RwLock;
 use sqlparser::ast;
 
 use super::certainty::{
-    counts_of_rows, first_parts, first_parts_of_policies, is_passed_on, may_drop_part, may_read_view,
+    counts_of_rows, first_parts, first_parts_beneath, is_passed_on, may_drop_part, may_read_view, only_function,
 };
 use super::descriptor::{Descriptor, Member};
-use super::folding::{folded_parts, is_simple, may_drop_operand};
+use super::folding::{is_simple, may_drop_operand};
 use super::origin::Origin;
 use super::sql_body::expression_of;
 
@@ -119,9 +119,15 @@ impl Fragment {
     }
 
     /// A fragment for each part that [the source computes while it plans](super::folding).
-    fn folded_parts(&self) -> &[Fragment] {
-        let find = || folded_parts(self.query(), &|_, _| false).into_iter().map(|it| self.part(it)).collect();
-        self.folded_parts.get_or_init(find)
+    fn folded_parts(&self, context: &Context) -> &[Fragment] {
+        let find = || first_parts(self.query(), &self.origin, false, context);
+        self.folded_parts.get_or_init(|| find().into_iter().map(|it| self.part(it)).collect())
+    }
+
+    /// The same for its views and policies. Those may change, and differ by role, so they are not kept.
+    fn parts_beneath(&self, context: &Context) -> Vec<Fragment> {
+        let all = if self.is_simple { Vec::new() } else { first_parts_beneath(self.query(), &self.origin, 0, context) };
+        all.into_iter().map(|(part, origin)| Fragment::new(part, origin)).collect()
     }
 
     /// The type of the first column of a fragment that has no parameters. It is not run.
@@ -143,7 +149,7 @@ impl Fragment {
 
     /// Fails if the source may have had an error while it planned the query.
     fn check_planning(&self, types: &[Descriptor], values: &[Value], context: &Context) -> SqlResult<()> {
-        for part in self.folded_parts() {
+        for part in self.folded_parts(context).iter().chain(&self.parts_beneath(context)) {
             match part.rows(types, values, 1, context) {
                 Err(error) if error.is_the_sources() => return Err(error.in_doubt()),
                 // It is no expression by itself, as when a name in it is a column's.
@@ -185,9 +191,8 @@ impl Fragment {
         {
             return Ok(true);
         }
-        let own = first_parts(query, self.origin.within().is_some(), context).into_iter().map(|it| self.part(it));
-        let of_policies = first_parts_of_policies(query, &self.origin, context);
-        for part in of_policies.into_iter().map(|(part, origin)| Fragment::new(part, origin)).chain(own) {
+        let own = first_parts(query, &self.origin, true, context).into_iter().chain(only_function(query));
+        for part in self.parts_beneath(context).into_iter().chain(own.map(|it| self.part(it))) {
             if let Err(first) = outcome_of(&part)?
                 && first.is_the_sources()
             {

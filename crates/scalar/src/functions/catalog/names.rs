@@ -224,10 +224,15 @@ fn bare_type_named(name: &str, context: &Context) -> SqlResult<Option<String>> {
     }
     match printed_as(name, OidKind::Type, context)? {
         // It may be a spelling that we lack, such as `bit(3)` or `mood ARRAY`.
-        None if !is_plain_name(name) => Err(SqlError::unsupported("this spelling of a regtype")),
+        None if !is_plain_name(name) && !compares(name) => Err(SqlError::unsupported("this spelling of a regtype")),
         None => Ok(TYPES.find(&parse_name(name)?, context)?.map(|(_, oid)| oid)),
         found => Ok(found),
     }
+}
+
+/// Whether it has a comparison outside quotes, as no spelling of a type has.
+fn compares(name: &str) -> bool {
+    name.split(['"', '\'']).step_by(2).any(|part| part.contains(['=', '<', '>']))
 }
 
 /// Whether it has nothing but identifiers and dots.

@@ -211,3 +211,51 @@ async fn a_handler_runs_for_a_policys_missing_tenant_and_not_for_what_the_source
     let rare = ["SELECT either('x')", "SELECT number(chr(11) || '1')"];
     Login { trio: &trio, user: "guest" }.assert_alike(&everyday, &rare).await;
 }
+
+#[tokio::test]
+async fn no_handler_misses_an_operand_that_the_source_estimates() {
+    let own = "current_setting('app.id')::int";
+    let forms = [
+        "banned WHERE id = uid()".to_owned(),
+        format!("banned WHERE id IN (0, {own})"),
+        format!("banned WHERE {own} BETWEEN id AND id + 9"),
+        format!("banned a JOIN banned b ON a.id = b.id AND a.id = {own}"),
+        "own_bans".to_owned(),
+    ];
+    let mut functions = vec![format!(
+        "CREATE TABLE banned (id int PRIMARY KEY); CREATE VIEW own_bans AS SELECT * FROM banned WHERE id = {own};
+         CREATE FUNCTION uid() RETURNS int STABLE RETURN {own};"
+    )];
+    let (mut unset, mut set) = (Vec::new(), Vec::new());
+    for (number, form) in forms.iter().enumerate() {
+        functions.push(guarded(&format!("f{number}"), &format!("SELECT count(*) INTO n FROM {form}")));
+        unset.push(format!("SELECT f{number}()"));
+        set.push(format!("SET app.id = 1;; SELECT f{number}()"));
+    }
+    let [set, unset] = [&set, &unset].map(|all| Vec::from_iter(all.iter().map(String::as_str)));
+    assert_alike(&functions, &set, &unset).await;
+}
+
+#[tokio::test]
+async fn everyday_forms_of_lists_tenants_and_searches_run() {
+    let functions = [
+        guarded("roles", "RETURN ARRAY(SELECT jsonb_array_elements_text(it::jsonb))"),
+        guarded("keys", "RETURN (SELECT count(*) FROM jsonb_each(it::jsonb))"),
+        guarded("ids", "RETURN (SELECT array_agg(part::int) FROM unnest(string_to_array(it, ',')) AS part)"),
+        guarded("by_subselect", "RETURN (SELECT reading FROM readings WHERE id = (SELECT current_setting(it)::int))"),
+        guarded(
+            "by_join",
+            "RETURN (SELECT a.id FROM readings a JOIN readings b ON a.id = b.id AND b.id = current_setting(it)::int)",
+        ),
+        "CREATE FUNCTION search(words text) RETURNS bool LANGUAGE plpgsql AS $$DECLARE config regconfig := 'english';
+         BEGIN RETURN to_tsvector(config, 'cats') @@ plainto_tsquery(config, words); END$$;"
+            .into(),
+    ];
+    let everyday = [
+        "SELECT roles('7'), ids('1,a')",
+        "SELECT keys('[]')",
+        "SELECT by_subselect('app.none'), by_join('app.none')",
+        "SELECT search('cat')",
+    ];
+    assert_alike(&functions, &everyday, &[]).await;
+}
