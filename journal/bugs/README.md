@@ -552,6 +552,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A materialized query's guard was dropped unless it made the call itself](guard-in-a-materialized-query-is-still-dropped.md)
 - Fixed: [A guard was not called in an unread column of `VALUES`, a limited union or a materialized window](guard-in-values-or-a-limited-union-is-not-called.md)
 - Fixed: [A handler caught the conversion of its function's result](handler-catches-the-conversion-of-a-result.md)
+- Fixed: [A handler that denies did not run when no row needed the operand](handler-that-denies-is-skipped-when-no-row-needs-the-operand.md)
 - Fixed: [pg_has_role stayed true in an open transaction](has-role-stays-true-in-an-open-transaction.md)
 - Fixed: [A held cursor missed the last SET before its commit](held-cursor-misses-the-last-set-before-its-commit.md)
 - Fixed: [The hint for a user with no role dropped that user's limits](hint-for-a-locked-out-user-opens-every-table.md)
