@@ -224,6 +224,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A decoder with a full disk took no notice of a restore if its source was a standby](full-disk-hides-a-restore-of-a-standby.md)
 - Fixed: [A function that had waited past `CREATE OR REPLACE` called the old body](function-calls-an-old-body-after-its-wait.md)
 - Fixed: [A function did not cut a `name` or a `"char"`](function-does-not-cut-a-name-or-a-char.md)
+- Fixed: [A function in SQL was given a row without its excluded column](function-gets-a-row-without-its-excluded-column.md)
 - Fixed: [A function had a composite type's old field after the commit](function-has-a-composites-old-field-after-the-commit.md)
 - Fixed: [A function ignored `plpgsql.extra_errors`](function-ignores-its-extra-errors.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](function-in-from-fails-for-two-collations.md)
@@ -536,6 +537,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A search path of the decoder's user refused every other login's queries](decoders-own-settings-refuse-other-logins.md)
 - Fixed: [A reader's own function ran with a definer's rights](definer-with-a-standard-body-runs-the-callers-function.md)
 - Fixed: [A dropped role's login read everything after two disks were lost in turn](dropped-role-reads-all-after-lost-disks.md)
+- Fixed: [An excluded column's name was taken for the whole row of a table of that name](excluded-columns-name-is-taken-for-a-tables-row.md)
 - Fixed: [An excluded column's values reached the disks if a job added it](excluded-new-column-reaches-disks.md)
 - Fixed: [An excluded table was replicated once it was renamed, moved or detached](excluded-table-flows-once-renamed.md)
 - Fixed: [An excluded table was replicated if it was renamed after a decoder's short first start](excluded-table-renamed-after-a-short-first-start-is-replicated.md)
@@ -1019,6 +1021,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
+- Fixed: [Valid calls of listed functions were blamed as mistakes](listed-functions-blame-valid-calls.md)
 - **Open:** [A `%TYPE` variable is refused if a replica cannot run its domain's check](percent-type-of-a-domain-is-newly-refused.md)
 - **Open:** [A prepared statement is denied its type's schema after `SET ROLE`](prepared-statement-loses-its-schema-at-set-role.md)
 - **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
