@@ -873,6 +873,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [`mode`, `string_agg` and `array_agg` of one large group fail with `53200` and do not spill](aggregate-of-one-large-group-does-not-spill.md)
 - Fixed: [A filter beneath a sort or an aggregate gathered long rows once another arm had given rows](aggregates-in-a-union-gather-long-rows.md)
 - Fixed: [The batches of an answer that is on its way were outside the budget](answers-on-their-way-are-not-counted.md)
+- Fixed: [An archiver of the WAL under another name stalled commits again and again](archiver-under-another-name-stalls-commits.md)
 - **Open:** [Bulk DDL that has many tables judged again at each commit stalls replicas for half a minute](bulk-ddl-stalls-replicas.md)
 - Fixed: [A catalog that was read in parts was sorted again for each part](catalog-in-parts-is-sorted-for-each.md)
 - Fixed: [Wide rows that UPDATE or VALUES computed took a primary over `--memory`](computed-wide-rows-are-not-counted.md)
