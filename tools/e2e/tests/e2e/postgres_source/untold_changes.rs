@@ -211,9 +211,9 @@ async fn so_they_do_after_a_count_in_the_background_if_the_cluster_has_left_no_s
     let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     trio.assert_returns("orders").await;
     trio.run(
-        "BEGIN; TRUNCATE orders; INSERT INTO orders SELECT generate_series(1, 10);
-         SAVEPOINT edit; UPDATE orders SET note = 'undone' WHERE id < 5; ROLLBACK TO edit;
-         CREATE INDEX brief ON orders (id); CLUSTER orders USING brief; DROP INDEX brief; COMMIT",
+        "BEGIN; TRUNCATE orders; CREATE INDEX brief ON orders (id); INSERT INTO orders SELECT generate_series(1, 10);
+         SAVEPOINT edit; UPDATE orders SET note = 'undone'; ROLLBACK TO edit;
+         CLUSTER orders USING brief; DROP INDEX brief; INSERT INTO orders VALUES (11); COMMIT",
     )
     .await;
     assert_comes_to_agree(&trio, "orders").await;
