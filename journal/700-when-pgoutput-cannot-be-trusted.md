@@ -53,6 +53,7 @@ An update with no key is sent, and spoils its table. So only deletes are lost, a
 
 No query gives a subtransaction's parent once it has ended, and a lagging stream has many jobs that have ended on the source. So neither the latest snapshot nor a question at each commit can tell an orphan from those.
 The poller does not lag, so [its snapshots are kept](../crates/translate/src/polling/orphans.rs) until the stream has passed them. One that lists a job vouches for it, and only a job shorter than a reading stays in doubt.
+At first that doubt was only in memory, and a model-run test lost the rows by ending the sender during a catch-up. It is now stored with the job's tables.
 
 ## Cost
 
@@ -69,7 +70,7 @@ and cannot correct a digest, since it lacks the old rows. So replicas would have
 
 These are known by reading, and none has been reproduced.
 
-- An orphaned savepoint, if the session ends between its parent's commit and the next reading. Behind a standby, that commit can also show until the oldest open transaction has ended.
+- Behind a standby, an orphaned savepoint's parent can show without its rows, until the oldest open transaction has ended.
 - A primary key that gives way to a bare index as the identity, which is dropped concurrently beside a purge, and then becomes the identity again, all between two readings.
 - A migration that commits between the making of a slot and the first reading of the catalog, beside a job that begins in those same milliseconds and later rolls back a savepoint.
 - A column with a table's row type that comes and goes while the decoder is down.

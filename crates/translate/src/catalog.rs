@@ -17,7 +17,7 @@ use super::copies::{Filling, RangedCopy};
 use super::key_orders::KeyOrder;
 use super::lineage::Lineage;
 use super::migrations::{LogicalSender, Migrations};
-use super::pgoutput::Oid;
+use super::pgoutput::{Oid, SourceXid};
 use super::protections::{KeptOff, Protections, kept_off_among};
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
 use super::table_map::TableMap;
@@ -130,6 +130,9 @@ pub struct Replicated {
     pub copy_awaits_all_writers: bool,
     #[serde(default)]
     pub migrations: Option<Box<Migrations>>,
+    /// The open streams that have written it, and [may never commit](crate::polling::orphans).
+    #[serde(default)]
+    pub unlisted_writers: Vec<SourceXid>,
     /// How many extensions the source had made when its rows were last copied or counted. With
     /// any other number, or none, it is due for [a count](crate::copies::Counts::next_due).
     #[serde(default)]
@@ -239,6 +242,7 @@ impl Replicated {
             distrusted_key_file: None,
             copy_awaits_all_writers: false,
             migrations: None,
+            unlisted_writers: Vec::new(),
             counted_after: None,
             awaits_truncation: false,
         }

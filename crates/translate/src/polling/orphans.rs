@@ -8,12 +8,17 @@
 //!
 //! Until then, a commit of an earlier id may be its parent's, and replicas do not show that. This is for one reading at most, and only
 //! beside a job that was too short to be listed. A standby lists nothing, so behind one the parent's commit can show for a moment.
+//!
+//! The doubt is stored with the stream's tables, since the next session's sender may start past the parent's commit.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use freshet_types::Lsn;
+use rustc_hash::FxHashSet;
 
-use crate::pgoutput::SourceXid;
+use crate::catalog::Catalog;
+use crate::pgoutput::{Oid, SourceXid};
+use crate::sequencer::Sequencer;
 use crate::snapshot::{SourceSnapshot, precedes};
 
 /// Beyond so many ids in all, every other sighting is dropped.
@@ -39,11 +44,25 @@ pub struct Sightings {
 #[derive(Default)]
 pub(crate) struct Unlisted(Vec<Stream>);
 
+#[derive(Default)]
 struct Stream {
     xid: SourceXid,
     /// Of the first sighting for which it had ended.
     ended_by: Option<Lsn>,
     holds_commits: bool,
+    /// No reading will ever list it.
+    is_in_doubt: bool,
+    /// The tables that name it among their [writers](crate::Replicated::unlisted_writers).
+    marked: BTreeSet<Oid>,
+    written_when_marked: usize,
+}
+
+impl Stream {
+    fn unmark(&self, log: &mut Sequencer) {
+        for &oid in &self.marked {
+            log.table_mut(oid).into_iter().for_each(|table| table.unlisted_writers.retain(|&xid| xid != self.xid));
+        }
+    }
 }
 
 impl Sighting {
@@ -82,25 +101,63 @@ impl Sightings {
 }
 
 impl Unlisted {
+    /// Those that an earlier session has left in doubt. One that is sound will be sent again, or has aborted.
+    pub fn recall(catalog: &Catalog) -> Unlisted {
+        let mut unlisted = Unlisted::default();
+        for (&oid, table) in catalog.tables.iter() {
+            table.unlisted_writers.iter().for_each(|&xid| _ = unlisted.add(xid).marked.insert(oid));
+        }
+        unlisted
+    }
+
     /// A stream has begun with this id.
-    pub fn add(&mut self, xid: SourceXid, sightings: &Sightings) {
-        self.0.push(Stream { xid, ended_by: None, holds_commits: false });
-        self.look(sightings);
+    pub fn begin(&mut self, log: &mut Sequencer, xid: SourceXid, sightings: &Sightings) {
+        self.add(xid);
+        self.look(log, sightings);
+    }
+
+    fn add(&mut self, xid: SourceXid) -> &mut Stream {
+        let place = self.0.iter().position(|stream| stream.xid == xid).unwrap_or_else(|| {
+            self.0.push(Stream { xid, ..Stream::default() });
+            self.0.len() - 1
+        });
+        &mut self.0[place]
     }
 
     /// Call this whenever there are new sightings.
-    pub fn look(&mut self, sightings: &Sightings) {
-        self.0.retain_mut(|stream| {
-            let Some(sighting) = stream.ended_by.is_none().then(|| sightings.first_beyond(stream.xid)).flatten() else {
-                return true;
-            };
-            (stream.ended_by, stream.holds_commits) = (Some(sighting.until), !sighting.is_of_standby);
-            sighting.snapshot.has_ended(stream.xid)
-        });
+    pub fn look(&mut self, log: &mut Sequencer, sightings: &Sightings) {
+        let is_of_standby = sightings.queue.back().is_some_and(|it| it.is_of_standby);
+        let is_listed = |stream: &mut Stream| {
+            stream.is_in_doubt |= is_of_standby;
+            let sighting = stream.ended_by.is_none().then(|| sightings.first_beyond(stream.xid)).flatten();
+            sighting.is_some_and(|sighting| {
+                (stream.ended_by, stream.holds_commits) = (Some(sighting.until), !sighting.is_of_standby);
+                stream.is_in_doubt = true;
+                !sighting.snapshot.has_ended(stream.xid)
+            })
+        };
+        self.0.extract_if(.., is_listed).for_each(|stream| stream.unmark(log));
     }
 
-    pub fn remove(&mut self, xid: SourceXid) {
-        self.0.retain(|stream| stream.xid != xid);
+    /// Has the tables remember the streams in doubt that have `written` them, for the next session. Call this before the source
+    /// position moves, since it may pass a parent's commit that is never sent.
+    pub fn mark<'a>(&mut self, log: &mut Sequencer, written: impl Fn(SourceXid) -> Option<&'a FxHashSet<Oid>>) {
+        for stream in self.0.iter_mut().filter(|stream| stream.is_in_doubt) {
+            let Some(written) = written(stream.xid).filter(|it| it.len() > stream.written_when_marked) else {
+                continue;
+            };
+            stream.written_when_marked = written.len();
+            for &oid in written.iter().filter(|&&oid| stream.marked.insert(oid)) {
+                log.table_mut(oid).into_iter().for_each(|table| table.unlisted_writers.push(stream.xid));
+            }
+        }
+    }
+
+    /// Forgets a stream, and returns the tables that had been marked for it.
+    pub fn remove(&mut self, log: &mut Sequencer, xid: SourceXid) -> BTreeSet<Oid> {
+        let Some(stream) = self.0.extract_if(.., |stream| stream.xid == xid).next() else { return BTreeSet::new() };
+        stream.unmark(log);
+        stream.marked
     }
 
     /// One that the sender should have ended, now that it has come to `lsn`.

@@ -373,6 +373,30 @@ async fn a_savepoint_that_is_streamed_as_a_transaction_shows_with_its_commit() {
     }
 }
 
+#[tokio::test]
+async fn such_a_savepoint_is_not_forgotten_when_the_sender_ends_just_past_its_commit() {
+    let mut trio = start(&format!("{ORDERS} {METERS} {ADDRESSES}"), &PGOUTPUT).await;
+    stop_decoder(&mut trio).await;
+    let job = trio.begin("SAVEPOINT load; SAVEPOINT step; INSERT INTO meters VALUES (0); RELEASE step").await;
+    trio.run("SELECT pg_switch_wal()").await;
+    sql(&job, &format!("SELECT pg_switch_wal(); {} COMMIT", many_orders(1))).await;
+    let passed = trio.run("SELECT pg_current_wal_lsn()").await.remove(0);
+    trio.run("INSERT INTO meters VALUES (-1)").await;
+    // The sender cannot print this row while its type is locked.
+    trio.run("INSERT INTO parcels VALUES (2, ('Oak', 'Bern'))").await;
+    let obstacle = trio.begin("ALTER TYPE address ADD ATTRIBUTE country text").await;
+    trio.decoder.start();
+    // Each sender is ended there, until one has started past the job.
+    trio.wait_on_source(&format!(
+        "CASE WHEN substring(query FROM 'LOGICAL ([0-9A-F/]+)')::pg_lsn >= '{passed}' THEN true
+              ELSE pg_terminate_backend(pid) IS NULL END
+         FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'relation'"
+    ))
+    .await;
+    sql(&obstacle, "ROLLBACK").await;
+    trio.assert_returns("orders").await;
+}
+
 /// Some job is always open, each rolls back a savepoint, and tables and columns come and go throughout.
 #[tokio::test]
 async fn endless_migrations_beside_overlapping_jobs_starve_no_table_and_replace_few_senders() {
