@@ -165,8 +165,9 @@ impl Catalogs {
         let columns = relation.mirrored.columns.iter().map(|column| match column.type_oid {
             _ if column.is_withheld => "NULL".to_owned(),
             _ if column.name == "attmissingval" => {
-                format!("CASE WHEN NOT {} THEN attmissingval END", withheld.column())
+                format!("CASE WHEN NOT {} THEN attmissingval END", withheld.stored_default())
             }
+            _ if column.name == "relchecks" => withheld.check_count(),
             REGPROC => format!("{}::oid", escape_identifier(&column.name)),
             _ => escape_identifier(&column.name),
         });
@@ -176,7 +177,7 @@ impl Catalogs {
         let (columns, condition) =
             (Vec::from_iter(columns.chain([relation.owner()])).join(", "), self.is_among(relation, objects));
         let is_lasting = relation.is_lasting(name, objects);
-        let is_withheld = if name == "pg_attrdef" { withheld.default_of_column() } else { "false".into() };
+        let is_withheld = withheld.row_of(name);
         format!(
             "SELECT {columns} FROM {readable} WHERE {condition} AND {is_lasting} AND NOT {is_withheld} LIMIT {limit}"
         )

@@ -5,8 +5,9 @@ WITH class AS (
 ), styles (pretty) AS (
     VALUES (false), (true)
 ), trees (tree, relation, owner) AS (
-    SELECT adbin, adrelid, adrelid FROM pg_attrdef WHERE adrelid = ANY ($RELATIONS) AND NOT $IS_WITHHELD
+    SELECT adbin, adrelid, adrelid FROM pg_attrdef WHERE adrelid = ANY ($RELATIONS) AND NOT $IS_WITHHELD_DEFAULT
     UNION ALL SELECT conbin, conrelid, conrelid FROM pg_constraint WHERE conrelid = ANY ($RELATIONS) AND conrelid $IN_SHARD
+        AND NOT $IS_WITHHELD_CHECK
     UNION ALL SELECT tree, indrelid, indrelid FROM pg_index, LATERAL (VALUES (indexprs), (indpred)) AS _ (tree)
         WHERE indrelid = ANY ($RELATIONS)
     UNION ALL SELECT tree, polrelid, polrelid FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS _ (tree)
@@ -25,6 +26,7 @@ UNION ALL SELECT 'pg_get_indexdef', concat_ws(' ', indexrelid, part, pretty), pg
     FROM pg_index, generate_series(0, indnatts) AS part, styles WHERE indrelid = ANY ($RELATIONS)
 UNION ALL SELECT 'pg_get_constraintdef', concat_ws(' ', oid, pretty), pg_get_constraintdef(oid, pretty), conrelid
     FROM pg_constraint, styles WHERE conrelid = ANY ($RELATIONS) AND conrelid $IN_SHARD
+        AND NOT $IS_WITHHELD_CHECK
 UNION ALL SELECT 'pg_get_triggerdef', concat_ws(' ', oid, pretty), pg_get_triggerdef(oid, pretty), tgrelid
     FROM pg_trigger, styles WHERE tgrelid = ANY ($RELATIONS)
 UNION ALL SELECT 'pg_get_ruledef', concat_ws(' ', oid, pretty), pg_get_ruledef(oid, pretty), ev_class

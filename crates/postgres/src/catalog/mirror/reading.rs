@@ -315,8 +315,12 @@ impl ShardReading<'_> {
             concat!(include_str!("view-texts.sql"), ";\n", include_str!("definitions.sql"), ";\nROLLBACK TO clean")
                 .replace("$RELATIONS", &relations)
                 .replace("$IN_SHARD", &self.objects.condition());
-        let queries =
-            self.sql.of_own_objects(&queries).await?.replace("$IS_WITHHELD", &self.withheld.default_of_column());
+        let queries = self
+            .sql
+            .of_own_objects(&queries)
+            .await?
+            .replace("$IS_WITHHELD_DEFAULT", &self.withheld.row_of("pg_attrdef"));
+        let queries = queries.replace("$IS_WITHHELD_CHECK", &self.withheld.row_of("pg_constraint"));
         let mut rows = Vec::new();
         let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
         let statements = format!("{timeout};\n{queries}");

@@ -102,7 +102,7 @@ impl Shards {
         BTreeSet::from_iter(places.copied()).into_iter().collect()
     }
 
-    /// Forgets the pages that have been read without other defaults than these.
+    /// Forgets the pages that have been read without other texts than these.
     pub fn withhold(&mut self, withheld: Withheld) {
         let tables = BTreeSet::from_iter(self.withheld.differences(&withheld));
         for (range, shard) in &mut self.by_range {

@@ -225,6 +225,30 @@ async fn a_bare_column_with_a_wrong_letter_is_refused_and_a_future_one_is_named_
     assert_has_no_secret(&trio.decoder);
 }
 
+#[tokio::test]
+async fn no_default_check_or_comment_of_an_excluded_table_or_column_reaches_a_replica() {
+    let tables = "
+        CREATE TABLE keys (id int, key text DEFAULT 'hunter-1' CHECK (key <> 'hunter-2')) PARTITION BY LIST (id);
+        COMMENT ON TABLE keys IS 'hunter-3'; COMMENT ON COLUMN keys.key IS 'hunter-4';
+        CREATE TABLE audit (id int PRIMARY KEY); ALTER TABLE audit ADD note text DEFAULT 'hunter-5';
+        CREATE TABLE users (id int PRIMARY KEY CHECK (id > 0), password text CHECK (password <> 'hunter-6'), n int DEFAULT 7);
+        COMMENT ON COLUMN users.password IS 'hunter-7'; COMMENT ON TABLE users IS 'shown';";
+    let flags = ["--exclude=keys,audit", "--exclude-columns=users.password"];
+    let trio = Trio::start_with(&format!("{ORDERS} {tables}"), &flags).await;
+    trio.run("CREATE TABLE keys_1 PARTITION OF keys FOR VALUES IN (1); ALTER TABLE audit RENAME TO old_audit").await;
+    trio.run("COMMENT ON TABLE keys_1 IS 'hunter-8'; COMMENT ON TABLE orders IS 'last'").await;
+    wait_for_answer(&trio.replica, "obj_description('orders'::regclass, 'pg_class')", "last").await;
+
+    let texts = "
+        SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef;
+        SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c' AND conrelid > 0;
+        SELECT description FROM pg_description WHERE objoid >= 16384 ORDER BY 1;
+        SELECT count(attmissingval) FROM pg_attribute;
+        SELECT relname, relchecks FROM pg_class WHERE relchecks > 0";
+    assert_eq!(trio.read(texts).await, ["7", "CHECK ((id > 0))", "last", "shown", "0", "users|1"]);
+    assert_has_no_secret(&trio.decoder);
+}
+
 /// An open job holds the slot back, so that does not show the disk's age.
 #[tokio::test]
 async fn a_decoder_on_an_old_disk_keeps_off_the_column_of_a_table_that_was_renamed_since() {
