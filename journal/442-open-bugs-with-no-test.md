@@ -29,7 +29,6 @@ Each was seen on real processes. The causes are by reading.
 
 ## Only by reading
 
-- A halted table's last snapshot is in memory for about a second, and longer if many halt at once. A crash then loses it, if the store has been flushed meanwhile.
 - An index goes unseen if `indisvalid` is cleared in one statement and `indisready` in the next.
 - Before the first copy lists its tables, one that was made and renamed while no decoder ran is caught only by its key's name.
 

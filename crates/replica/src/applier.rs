@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use freshet_env::WorkerPool;
 use freshet_log::Next;
-use freshet_store::{DeferredCommit, Store};
+use freshet_store::{DeferredCommit, Lasting, Store};
 use freshet_stream::Stream;
 use freshet_types::balance::{self, Entry};
 use freshet_types::database::View;
@@ -60,6 +60,7 @@ pub(crate) async fn apply(
         held_place: HeldPlace::in_store(&node.env, node.directory.store(&current)),
         held_at: held_at(&node),
         halting: HaltingTables::default(),
+        shown_lasting: None,
         is_disowning: false,
         replay_end,
         node,
@@ -128,6 +129,8 @@ struct Applier {
     held_place: HeldPlace,
     held_at: Option<Lsn>,
     halting: HaltingTables,
+    /// Of what readers last saw, while tables are halting. Within a stretch they may stay there for long.
+    shown_lasting: Option<Lasting>,
     /// The whole store has just been kept, and this frame gives up all its tables.
     is_disowning: bool,
     /// How far the commit log went when a store that was not answering began to apply it.
@@ -225,24 +228,27 @@ impl Applier {
             self.publish().await?;
         }
         let forgotten = if mark == Showing::Hold { Ok(()) } else { self.held_place.forget() };
-        self.move_readers(|it| Passing::follow(&mut it.node.parts.write().passing, mark, &it.store));
+        self.move_readers(|it| Passing::follow(&mut it.node.parts.write().passing, mark, &it.store))?;
         self.held_at = held_at(&self.node);
         forgotten
     }
 
     /// Takes a `step` that may move readers on, and keeps their last snapshot if they lose a table by it.
-    fn move_readers<T>(&mut self, step: impl FnOnce(&Applier) -> T) -> T {
+    fn move_readers<T>(&mut self, step: impl FnOnce(&Applier) -> T) -> Result<T, Fault> {
         if !self.halting.update(&self.store) {
-            return step(self);
+            self.shown_lasting = None;
+            return Ok(step(self));
         }
         let before = self.node.parts.read().newest_shown();
+        self.shown_lasting = before.as_ref().map(|it| self.store.make_lasting(it, self.halting.names())).transpose()?;
+        let before = before.zip(self.shown_lasting.clone());
         let outcome = step(self);
         let after = self.node.parts.read().newest_shown();
         let last_read = before.zip(after).and_then(|(before, after)| self.halting.pass(before, &after));
         if let Some(last_read) = last_read.filter(|_| !self.is_disowning && has_source_rows(&self.store)) {
             self.node.hold_last_read(&self.store, last_read);
         }
-        outcome
+        Ok(outcome)
     }
 
     fn note_held_place(&mut self, is_caught_up: bool) -> Result<(), Fault> {
@@ -338,7 +344,7 @@ impl Applier {
                 self.store.announce(self.end)?;
             }
             self.write_batch().await?;
-            self.move_readers(|it| it.store.publish(it.end, it.end))?;
+            self.move_readers(|it| it.store.publish(it.end, it.end))??;
             *self.node.moved_at.lock() = Instant::now();
         }
         if let Some(time) = self.source_commit.take() {

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_store::{Snapshot, Store};
+use freshet_store::{Lasting, Snapshot, Store};
 use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::{KeyRange, Lsn, SqlResult, Table, TableId, TableState};
@@ -34,6 +34,8 @@ pub(crate) struct LastRead {
     pub view: Snapshot,
     pub tables: Vec<HaltedTable>,
     pub since: Instant,
+    /// Until it has been stored, a crash must not lose it.
+    pub _lasting: Lasting,
 }
 
 /// The tables that may stop streaming once readers move on, each with the position by which it does.
@@ -49,17 +51,30 @@ impl HaltingTables {
         !self.0.is_empty()
     }
 
+    /// The names of the tables that are halting.
+    pub fn names(&self) -> Vec<String> {
+        self.0.keys().cloned().collect()
+    }
+
     /// Readers have moved from one snapshot to the other. Returns the first, if they have lost a table by that.
-    pub fn pass(&mut self, before: Snapshot, after: &Snapshot) -> Option<LastRead> {
+    pub fn pass(&mut self, (before, _lasting): (Snapshot, Lasting), after: &Snapshot) -> Option<LastRead> {
         if before.lsn() == after.lsn() {
             return None;
         }
-        // A catalog that cannot be read is no proof that the snapshot is worthless.
-        let every_name = |_| Vec::from_iter(self.0.keys().map(|name| HaltedTable { name: name.clone(), oid: None }));
-        let tables = lost_between(&before, after, self.0.keys()).unwrap_or_else(every_name);
+        let tables = lost_or_all(&before, after, self.0.keys());
         self.0.retain(|_, position| *position >= after.lsn());
-        (!tables.is_empty()).then(|| LastRead { view: before, tables, since: Instant::now() })
+        (!tables.is_empty()).then(|| LastRead { view: before, tables, since: Instant::now(), _lasting })
     }
+}
+
+/// As [`lost_between`]. A catalog that cannot be read is no proof that a snapshot is worthless, so then all count.
+pub(crate) fn lost_or_all<'a>(
+    before: &Snapshot,
+    after: &Snapshot,
+    names: impl Iterator<Item = &'a String> + Clone,
+) -> Vec<HaltedTable> {
+    let lost = lost_between(before, after, names.clone());
+    lost.unwrap_or_else(|_| names.map(|name| HaltedTable { name: name.clone(), oid: None }).collect())
 }
 
 /// The tables that can be read `before`, and not `after`, where they or their namesakes have one of these names.

@@ -191,6 +191,22 @@ impl KeptCopies {
         self.listed.borrow().clone()
     }
 
+    /// The directories of the copies in `kept`, and then of those in `outdated`.
+    pub fn list_both_shelves(&self) -> Vec<PathBuf> {
+        let outdated = self.outdated.lock();
+        self.list().into_iter().chain(outdated.iter().map(|(dir, _)| dir.clone())).collect()
+    }
+
+    /// Returns once either shelf has a copy.
+    pub async fn until_there_are_some(&self) {
+        let mut kept = self.listed.subscribe();
+        tokio::select! {
+            biased;
+            _ = kept.wait_for(|listed| !listed.is_empty()) => {}
+            () = self.until_some_are_outdated() => {}
+        }
+    }
+
     /// Where the last outdated copy ends, if there is one.
     pub fn outdated_tip(&self) -> Option<Tip> {
         self.outdated.lock().last()?.1.as_ref().map(Contents::tip)

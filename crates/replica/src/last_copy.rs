@@ -15,13 +15,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_net::peer::ProgressReport;
-use freshet_store::{Snapshot, Store};
+use freshet_store::{LeftSnapshot, Snapshot, Store};
 use freshet_types::database::View;
 use freshet_types::{Fault, KeyRange, SqlResult, Table, TableId, TableState};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 
-use crate::halted_tables::{HaltedTable, LastRead, lost_between};
+use crate::halted_tables::{HaltedTable, LastRead, lost_between, lost_or_all};
 use crate::kept_copies::{Contents, Fate, Shelf};
 use crate::moved_aside::fate_beside;
 use crate::node::Node;
@@ -78,6 +78,17 @@ impl Node {
         self.has_last_read.notify_one();
     }
 
+    /// Holds again the snapshots that a crash has found only in memory.
+    pub fn recall_last_reads(&self, store: &Store) {
+        let now = store.snapshot();
+        for LeftSnapshot { view, tables, lasting } in store.take_left_snapshots() {
+            let tables = lost_or_all(&view, &now, tables.iter());
+            if !tables.is_empty() && has_source_rows(store) {
+                self.hold_last_read(store, LastRead { view, tables, since: Instant::now(), _lasting: lasting });
+            }
+        }
+    }
+
     fn drop_needless_last_reads(&self) {
         let held = self.parts.read().last_reads.clone();
         for needless in held.iter().filter(|it| self.shows_again(&it.tables)) {
@@ -124,7 +135,9 @@ impl Node {
                 if self.env.room.check().is_err()
                     && self.vouch.age(&*self.env.clock).is_some_and(|age| age <= LIVE_VOUCH_AGE_MAX)
                 {
-                    self.parts.write().last_reads.clear();
+                    let given_up = std::mem::take(&mut self.parts.write().last_reads);
+                    let names = Vec::from_iter(given_up.iter().flat_map(|it| &it.tables).map(|table| &*table.name));
+                    warn!("for lack of room, the last rows of {} are given up; the source has them", names.join(", "));
                 }
                 self.drop_needless_last_reads();
                 loop {
@@ -179,7 +192,13 @@ impl Node {
             let successor = successor.filter(|store| are_tables_back && vouch.covers(store.tip()));
             let is_room_needed = self.has_met_full_disk.load(Relaxed) || self.env.room.check().is_err();
             match (vouch.covers(outdated), successor) {
-                (true, _) if is_room_needed && vouch.age <= LIVE_VOUCH_AGE_MAX => Fate::Remove,
+                (true, _) if is_room_needed && vouch.age <= LIVE_VOUCH_AGE_MAX => {
+                    warn!(
+                        "for lack of room, the copy with {} is given up; the source has its commits",
+                        files.display()
+                    );
+                    Fate::Remove
+                }
                 (true, Some(successor)) if halted_tables.is_empty() => {
                     self.fate_of_succeeded(files, copy, &successor).unwrap_or(Fate::Undecided)
                 }

@@ -21,6 +21,7 @@ mod halted_tables;
 mod held_place;
 mod kept_copies;
 mod last_copy;
+mod later_exclusions;
 mod moved_aside;
 mod narrow_store;
 mod narrowed_copies;
@@ -83,6 +84,8 @@ pub struct ReplicaOptions {
     pub inherited_files: &'static [&'static str],
     /// `data` is such a copy, which is to be served as it is.
     pub is_salvage: bool,
+    /// That copy shows even what has been excluded since it was made.
+    pub lifts_exclusions: bool,
     /// The names that the source's roles have had, which the replica shares with its peers.
     pub role_names: Arc<KeptNames>,
     /// Says which indexes the store builds ahead of the queries that use them.
@@ -105,6 +108,7 @@ impl ReplicaOptions {
             source_silence_max: SOURCE_SILENCE_MAX,
             inherited_files: &[],
             is_salvage: false,
+            lifts_exclusions: false,
             role_names: Arc::default(),
             indexes: None,
             engine: EngineKind::Rocks,

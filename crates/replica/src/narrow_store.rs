@@ -42,6 +42,13 @@ impl Exclusions {
         }
     }
 
+    /// For a table whose present definition is not at hand. Only a namesake that the stream has judged counts as shown.
+    pub fn of_unknown_table(oid: Option<u32>, protections: &Protections) -> Exclusions {
+        let judged = oid.into_iter().flat_map(|oid| protections.kept_off.0.range((oid, 1)..=(oid, u16::MAX)));
+        let shown = judged.filter(|(_, name)| name.is_empty()).map(|(&(_, number), _)| number.cast_signed()).collect();
+        Exclusions { shown, ..Exclusions::of(oid, None, protections) }
+    }
+
     fn has(&self, number: i16, name: &str) -> bool {
         let is_listed = self.listed.as_ref().is_none_or(|listed| listed.contains(&number));
         !self.shown.contains(&number) && (is_listed || self.names.contains(name))
@@ -87,7 +94,7 @@ pub(crate) async fn fill(
     writer.write_batch().await
 }
 
-fn leave_out_excluded_columns(table: &mut Table, exclusions: &Exclusions) {
+pub(crate) fn leave_out_excluded_columns(table: &mut Table, exclusions: &Exclusions) {
     let numbers = Vec::from_iter(table.column_numbers());
     if !table.columns.iter().zip(&numbers).any(|(column, &number)| exclusions.has(number, &column.name)) {
         return;

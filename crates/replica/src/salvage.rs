@@ -10,7 +10,7 @@ use tracing::warn;
 
 use crate::node::Node;
 use crate::passing::Passing;
-use crate::{held_place, kept_copies, offline};
+use crate::{held_place, kept_copies, later_exclusions, offline};
 
 /// Opens the store. A kept copy's answers at once, from the commit at which it was kept.
 pub(crate) fn open(node: &Node) -> Result<Store, Fault> {
@@ -22,15 +22,17 @@ pub(crate) fn open(node: &Node) -> Result<Store, Fault> {
         return Ok(store);
     };
     let (store, view) = node.directory.open_store_at(&current, position)?;
-    show(node, &store, view);
+    show(node, &store, view)?;
     Ok(store)
 }
 
-fn show(node: &Node, store: &Store, view: Snapshot) {
+fn show(node: &Node, store: &Store, view: Snapshot) -> Result<(), Fault> {
+    later_exclusions::hide(node, store, &view)?;
     let mut parts = node.parts.write();
     // Not `Parts::open`, which would show nothing if the last commits lie in a stretch that is passed over.
     (parts.store, parts.passing, parts.is_ready) = (Some(store.clone()), Some(Passing::held_at(view)), true);
     node.trouble.report("it serves a kept copy, and follows nobody".into());
+    Ok(())
 }
 
 /// Runs until the node stops. Sessions that set `max_staleness` are refused.
@@ -41,7 +43,7 @@ pub(crate) async fn run(node: Arc<Node>, store: Store) -> Result<(), Fault> {
             warn!("the store is served without the end of its stream: {shortfall}");
         }
         let held = node.parts.read().passing.as_ref().and_then(|it| it.shown.clone());
-        show(&node, &store, held.unwrap_or_else(|| store.snapshot()));
+        show(&node, &store, held.unwrap_or_else(|| store.snapshot()))?;
     }
     let refuse = async || Err(Broken::Peer("it serves a kept copy".into()));
     node.stopping.run_until_cancelled(node.staleness.sample(&*node.env.clock, &store, refuse)).await;

@@ -33,7 +33,7 @@ use crate::node::{Node, Parts};
 use crate::passing::Passing;
 use crate::reads::Reads;
 use crate::staging::Staging;
-use crate::{applier, counting, held_place, offline, readiness, stopgap, upstreams};
+use crate::{applier, counting, held_place, later_exclusions, offline, readiness, stopgap, upstreams};
 
 /// A base backup that does not fit is asked for again, since the donor's store shrinks when a job is rolled back.
 const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
@@ -44,6 +44,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
     tokio::select! {
         biased;
         never = node.kept_copies.tend() => match never {},
+        never = later_exclusions::tend(&node) => match never {},
         never = reads.ask_for_waits() => match never {},
         _ = join_all(node.options.upstreams.iter().map(String::as_str).map(share)) => unreachable!("there is an upstream"),
         ended = make_attempts(node.clone()) => ended,
@@ -193,6 +194,7 @@ impl Attempt {
         }
         store.balances().watch();
         self.node.parts.write().open(&store);
+        self.node.recall_last_reads(&store);
         self.node.source_history.note_store(&store);
 
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);

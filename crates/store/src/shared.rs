@@ -1,13 +1,15 @@
 //! What a store, its snapshots and its background tasks all hold.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
-use freshet_types::{Fault, Lsn, TableId, Xid};
+use freshet_types::{Fault, Lsn, Table, TableId, Xid};
 use parking_lot::{Mutex, RwLock};
 
 use crate::balances::Balances;
 use crate::engine::{Access, Cursor, Engine};
 use crate::indexes::Indexes;
+use crate::lasting::LastingSnapshots;
 use crate::metadata::{Metadata, MetadataWriter};
 use crate::segments::{Layers, Shown};
 use crate::system::{self, Key};
@@ -22,6 +24,9 @@ pub struct Shared {
     pub splitting: Mutex<()>,
     pub indexes: Indexes,
     pub balances: Balances,
+    pub lasting: LastingSnapshots,
+    /// See [`Store::amend_definitions`](crate::Store::amend_definitions).
+    pub amended: OnceLock<BTreeMap<TableId, Arc<Table>>>,
 }
 
 /// A cursor, and a transaction table that is no newer than it.

@@ -20,6 +20,7 @@ use crate::engine::{self, Access, Engine, EngineKind, Filters, Setup};
 use crate::estimate::add_to_estimate;
 use crate::garbage::VersionsSeen;
 use crate::indexes::Indexes;
+use crate::lasting::LastingSnapshots;
 use crate::layout::{self, Origin, Stored};
 use crate::metadata::{ENDED_BYTES_MAX, Metadata};
 use crate::segments::{self, Layers, Manifest};
@@ -116,7 +117,11 @@ impl Store {
             summaries,
             markers,
             left_over,
+            lasting,
         } = Recovered::read(rows.cursor(Access::Bulk(&system::span().end)))?;
+        // Readers may still be held before those tables' definitions, which no replay will write again.
+        visibility.troubles.halted.lock().extend(lasting.values().flatten().map(|name| (name.clone(), mark.applied)));
+        let lasting = LastingSnapshots::recover(lasting, &visibility.readers);
         if version < DISK_VERSION {
             // No crash keeps a later write without this one.
             rows.write(Key::Format.set(&DISK_VERSION))?;
@@ -152,8 +157,8 @@ impl Store {
             ..Metadata::default()
         });
         let indexes = Indexes::open(env, dir, options.memory_bytes)?;
-        let (splitting, balances) = Default::default();
-        let shared = Arc::new(Shared { engine, visibility, metadata, splitting, indexes, balances });
+        let (splitting, balances, amended) = Default::default();
+        let shared = Arc::new(Shared { engine, visibility, metadata, splitting, indexes, balances, lasting, amended });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
             env: env.clone(),
@@ -310,6 +315,7 @@ impl Store {
         if applied < self.applied() {
             return Ok(());
         }
+        self.0.shared.sweep_lasting(applied)?;
         self.0.shared.engine.write(Key::Mark.set(&Flushed { applied, replay_from }))?;
         self.0.shared.visibility.publish(applied);
         self.0.applied.send_replace(applied);

@@ -78,6 +78,8 @@ pub enum Key {
     Move(TableId, Lsn),
     /// The [`SegmentName`] of the file with this number.
     Segment(u64),
+    /// The names of the tables for whose sake the snapshot at this commit [outlasts a crash](crate::lasting).
+    Lasting(Lsn),
     /// Nothing.
     Cut(Xid, Range<Lsn>),
     /// [`GarbageEstimate`] that spans all of the transaction's versions in the table.
@@ -104,6 +106,7 @@ impl Key {
             Key::Announced => words(&[9]),
             Key::WideRows => words(&[6]),
             Key::Segment(number) => words(&[10, *number]),
+            Key::Lasting(lsn) => words(&[11, lsn.0]),
             Key::Markers(table) => words(&[3, table.0]),
             Key::Move(table, position) => words(&[7, table.0, position.0]),
             Key::Deferred(xid) => words(&[TRANSACTION, xid.0.0, 2, 1]),
@@ -128,6 +131,7 @@ impl Key {
             [_, 9] => Key::Announced,
             [_, 6] => Key::WideRows,
             [_, 10, number] => Key::Segment(number),
+            [_, 11, lsn] => Key::Lasting(Lsn(lsn)),
             [_, 7, table, position] => Key::Move(TableId(table), Lsn(position)),
             [_, TRANSACTION, xid, 2, 1] => Key::Deferred(Xid(Lsn(xid))),
             [_, 3, table] => Key::Markers(TableId(table)),
@@ -203,6 +207,7 @@ pub struct Recovered {
     pub markers: BTreeMap<TableId, GarbageEstimate>,
     /// Retired transactions that still have rows.
     pub left_over: BTreeSet<Xid>,
+    pub lasting: BTreeMap<Lsn, Vec<String>>,
 }
 
 impl Recovered {
@@ -233,6 +238,7 @@ impl Recovered {
                 Key::History => all.history = value(bytes)?,
                 Key::Announced => all.announced = value(bytes)?,
                 Key::WideRows => all.wide_rows = Some(value(bytes)?),
+                Key::Lasting(lsn) => drop(all.lasting.insert(lsn, value(bytes)?)),
                 Key::Markers(table) => drop(all.markers.insert(table, value(bytes)?)),
                 Key::Move(table, _) => drop(all.tables_with_moves.insert(table)),
                 Key::Deferred(xid) => all.summaries.entry(xid).or_default().deferred = Some(value(bytes)?),

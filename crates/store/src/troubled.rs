@@ -37,6 +37,12 @@ impl Store {
         Ok(known.values().cloned().collect())
     }
 
+    /// Has every snapshot give these definitions in place of the stored ones with their ids. It is for a store that is
+    /// written no more, and changes no file. Only the first call counts.
+    pub fn amend_definitions(&self, tables: impl IntoIterator<Item = Table>) {
+        self.0.shared.amended.get_or_init(|| tables.into_iter().map(|table| (table.id, table.into())).collect());
+    }
+
     /// The names of the tables for which a definition that does not stream has been written since the last
     /// call, each with that change's position. It need not have been published yet.
     pub fn take_halted_tables(&self) -> Vec<(String, Lsn)> {

@@ -73,6 +73,10 @@ pub struct Args {
     #[arg(long)]
     salvage: bool,
 
+    /// With --salvage, also show the tables and columns that have been excluded since the copy was made
+    #[arg(long)]
+    lift_exclusions: bool,
+
     #[command(flatten)]
     limits: LimitArgs,
 }
@@ -113,6 +117,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         source_silence_max: args.max_source_silence.into(),
         inherited_files: directory::INHERITED_FILES,
         is_salvage: args.salvage,
+        lifts_exclusions: args.lift_exclusions,
         role_names: sql.role_names(),
         indexes: Some(indexes),
         log: args.node.log_options(),

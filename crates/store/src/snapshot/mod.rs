@@ -220,6 +220,11 @@ impl Snapshot {
         })
     }
 
+    #[inline]
+    fn as_amended(&self, table: Arc<Table>) -> Arc<Table> {
+        self.shared.amended.get().and_then(|amended| amended.get(&table.id).cloned()).unwrap_or(table)
+    }
+
     /// The tables that are being copied, and the transactions that do it.
     pub(crate) fn copies(&self) -> Result<&Copies, Fault> {
         let known = &self.pin.definitions.copies;
@@ -239,7 +244,7 @@ impl View for Snapshot {
     fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
         let (mut scan, mut tables) = (View::scan(self, TableId::CATALOG, &KeyRange::default())?, Vec::new());
         while let Some((_, row)) = scan.next()? {
-            tables.push(decode_shared(row)?);
+            tables.push(self.as_amended(decode_shared(row)?));
         }
         Ok(tables)
     }
@@ -248,7 +253,9 @@ impl View for Snapshot {
         let key = Table::catalog_key(name);
         let read = || Ok(self.row(TableId::CATALOG, &key)?.map(|row| decode_shared(&row)).transpose()?);
         let has_own_catalog = self.own.as_ref().is_some_and(|own| own.transaction.writes_catalog);
-        Memo::of_row((!has_own_catalog).then_some(&self.pin.definitions.memo), TableId::CATALOG, &key, read)
+        let table =
+            Memo::of_row((!has_own_catalog).then_some(&self.pin.definitions.memo), TableId::CATALOG, &key, read)?;
+        Ok(table.map(|table| self.as_amended(table)))
     }
 
     fn memo(&self) -> Option<&Memo> {

@@ -51,8 +51,12 @@ async fn restore_and_use_more_ids(lost: &str, has_brief_session: bool) {
     trio.restore(&backup).await;
     trio.run(SLOW_READINGS).await;
     if has_brief_session {
+        let (_, slow_function) = SLOW_READINGS.split_once("CREATE").unwrap();
+        trio.run(&format!("CREATE OR REPLACE {}", slow_function.replace("pg_sleep(2)", "pg_sleep(600)"))).await;
         trio.decoder.restart().await;
+        trio.catch_up(&trio.replica).await;
         trio.decoder.kill();
+        trio.run(&format!("CREATE OR REPLACE {slow_function}")).await;
     }
     trio.run("INSERT INTO imports SELECT FROM generate_series(1, 100)").await;
     trio.decoder.restart().await;

@@ -256,6 +256,29 @@ async fn a_replica_that_is_stopped_just_after_a_table_has_halted_stores_its_last
     assert_eq!(salvage(copy.path(), "SELECT note FROM orders").await, ["lost"]);
 }
 
+/// A file in the place of `outdated/` lets no copy be made. So the stop only flushes the store, as a crash may find it.
+/// On a busy machine the replica tries to make the copy first, and halts with no flush.
+#[tokio::test]
+async fn a_replica_whose_files_have_a_halt_and_no_copy_still_has_the_last_rows() {
+    let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE other (id int PRIMARY KEY); {LOST}")).await;
+    trio.assert_returns("orders").await;
+    let (reader, outdated) = (trio.catch_up(&trio.replica).await, trio.replica.data.join("outdated"));
+    std::fs::write(&outdated, "").unwrap();
+    let _writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
+    output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+    let has_halted =
+        async || reader.query_opt("SELECT FROM freshet_tables WHERE state = 'copying'", &[]).await.transpose();
+    let _ = wait_for("the table to halt, or the replica", has_halted).await;
+    drop(reader);
+    trio.replica.terminate().await;
+
+    std::fs::remove_file(&outdated).unwrap();
+    trio.replica.restart().await;
+    let copies = || std::fs::read_dir(&outdated).into_iter().flatten().flatten().map(|entry| entry.path());
+    let copy = wait_for("a whole copy", async || copies().find(|it| it.join("kept-copy").exists())).await;
+    assert_eq!(salvage(copy, "SELECT note FROM orders").await, ["lost"]);
+}
+
 /// As after a restore from a dump.
 #[tokio::test]
 async fn a_store_is_kept_once_another_server_has_taken_the_sources_address() {

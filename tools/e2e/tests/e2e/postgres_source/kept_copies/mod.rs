@@ -1,6 +1,7 @@
 //! A replica keeps what may be the last copy of commits that the source has lost.
 
 mod last_copies;
+mod later_exclusions;
 mod moved_aside;
 mod set_aside_tables;
 
