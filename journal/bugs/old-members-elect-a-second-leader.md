@@ -14,7 +14,7 @@
 - **Nor would a mark on the removed:** Voter 2 was down when it was removed, which is the usual reason to remove one. A removal that waited for it to note that could never replace a dead machine.
   Voter 3 could note its own, but has lost its disk.
 - **What is mended:** every form in which some other node does reach them. A decoder or replica that is ahead [stops them](voters-on-one-snapshot-take-writes.md), before any
-  election if it calls at their start. If they have a leader, all of them stop once one is called by a voter whose log has replaced them, or finds that a silent fellow has such a log.
+  election if it calls at their start, for which they [wait thirty seconds](../711-waiting-for-a-known-follower.md) if they have had one. If they have a leader, all of them stop once one is called by a voter whose log has replaced them, or finds that a silent fellow has such a log.
 - **Test:** `removed_voters_elect_no_leader_of_their_own` in `tools/e2e/tests/e2e/voters/old_members.rs`, marked as expected to fail. The mended forms
   are the last three in `tools/sim/tests/sim/old_groups.rs`.
 - **Cost:** a voter asks each silent member for its log's outline, once in each election timeout.

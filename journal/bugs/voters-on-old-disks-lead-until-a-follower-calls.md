@@ -14,6 +14,6 @@
 - **What was weighed:** Each rule needs a witness that is not on those disks. Waiting for a follower would let a lost decoder stop all writes, which is promised not to happen,
   and its disk may be as old. A file's inode or time of change tells only of `cp`: a volume's snapshot keeps both, and an honest move to another disk changes them. The age
   of the log is the same in both runs. A client that remembers its last commit could tell, but PostgreSQL's protocol has no place for that at login.
-- **What is mended:** Voters give followers two seconds to call. A replica that is ahead [stops them](voters-on-one-snapshot-take-writes.md), and [passes no wait](wait-passes-on-a-lost-history.md) for their LSNs.
+- **What is mended:** Voters give followers two seconds to call, and [thirty if they have had one](../711-waiting-for-a-known-follower.md). A replica that is ahead [stops them](voters-on-one-snapshot-take-writes.md), and [passes no wait](wait-passes-on-a-lost-history.md) for their LSNs.
 - **Test:** `nor_do_voters_whose_disks_are_all_old` in `voters/old_members.rs`, which is expected to fail.
 - **Cost:** None.

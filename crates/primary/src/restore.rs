@@ -55,6 +55,7 @@ pub async fn from_voter(env: &Env, options: &PrimaryOptions) -> Result<Contents,
     let position = Directory::make_alone(env, options)?;
     let given_out = behind::furthest_shown(env, &options.data).unwrap_or(position).min(GIVEN_OUT_MAX);
     behind::forget(env, &options.data)?;
+    behind::forget_followers(env, &options.data)?;
     let wal = Directory::new(env, options).open_wal()?.expect("it has just been made alone");
     let time = last_heartbeat(&wal.log())?;
     drop(wal);

@@ -8,7 +8,7 @@ use freshet_net::status::Role;
 use freshet_primary::{PrimaryOptions, StagingWait, Voter};
 
 use crate::machine;
-use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address, process};
+use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, directory, peer_address, process};
 
 /// Reports and sessions get one part in this many of `--memory`.
 const REPORT_MEMORY_DIVISOR: u64 = 4;
@@ -83,7 +83,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let options = PrimaryOptions {
         init: args.init,
         voters: args.voters,
-        trust_disk: args.trust_disk,
+        trust_disk: directory::may_trust(&args.node.data, args.trust_disk)?,
         election_timeout: args.election_timeout.unwrap_or(defaults.election_timeout),
         memory_bytes: (memory - query_memory).as_u64() - PROGRAM_BYTES,
         retain_bytes: args.node.retain_bytes().unwrap_or(freshet_stream::RETAIN_BYTES_MIN),

@@ -19,11 +19,14 @@ use freshet_stream::{Trouble, role_names};
 use rustix::fs::{FlockOperation, Mode, fcntl_lock};
 use rustix::io::Errno;
 use rustix::process::{FlockType, Pid, fcntl_getlk, geteuid, umask};
+use tracing::warn;
 
 const LOCK: &str = "lock";
 const ROLE: &str = "role";
 /// An empty file, there if the node last ran with credentials.
 const CLOSED: &str = "closed";
+/// An empty file, there if the voter was last started with `--trust-disk`.
+const TRUSTED: &str = "trusted";
 /// What makes a copy of a node's files a data directory of the same role, and no easier to read.
 pub const INHERITED_FILES: &[&str] = &[ROLE, CLOSED, role_names::FILE];
 /// In place of a role, while `freshet restore` fills the directory.
@@ -68,6 +71,21 @@ pub fn stay_closed(data: &Path, has_credentials: bool, is_insecure: bool) -> any
     marked.with_context(|| format!("cannot write in {directory}; give --data a directory that this user may write"))
 }
 
+/// Whether `--trust-disk` counts. It is the operator's word for one start, so a flag that has stayed in a file does not.
+pub fn may_trust(data: &Path, is_asked: bool) -> anyhow::Result<bool> {
+    let (mark, directory) = (data.join(TRUSTED), data.display());
+    let was_asked = mark.exists();
+    let marked = match (was_asked, is_asked) {
+        (false, true) => once_there_is_room(data, || File::create(&mark)).and_then(|_| File::open(data)?.sync_all()),
+        (true, false) => fs::remove_file(&mark),
+        _ => Ok(()),
+    };
+    if was_asked && is_asked {
+        warn!("--trust-disk is ignored, since the last start had it too; to use it again, start once without");
+    }
+    marked.map(|()| is_asked && !was_asked).with_context(|| format!("cannot write in {directory}"))
+}
+
 /// For a copy of its data, which must be no easier to read.
 pub fn close_like(data: &Path, original: &Path) -> anyhow::Result<()> {
     stay_closed(data, original.join(CLOSED).exists(), false)
@@ -101,7 +119,7 @@ pub fn hold_stopped(data: &Path) -> anyhow::Result<Role> {
 
 /// Whether the entry of a data directory is this module's, or the file system's, and not the role's.
 pub fn is_bookkeeping(name: &str) -> bool {
-    [LOCK, ROLE, CLOSED].contains(&name) || is_of_the_file_system(name)
+    [LOCK, ROLE, CLOSED, TRUSTED].contains(&name) || is_of_the_file_system(name)
 }
 
 fn is_of_the_file_system(name: &str) -> bool {

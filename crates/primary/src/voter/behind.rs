@@ -3,7 +3,8 @@
 //!
 //! What shows it is a follower that holds commits which it lacks, or a call from a voter that has joined it since.
 //! Unless it finds a leader at its start, it gives its decoders a moment to call, so that most often the log does not
-//! fork at all. They show their replicas' tips too.
+//! fork at all. They show their replicas' tips too. A voter that has been followed notes that in a file, and then waits
+//! much longer for the first call. If none comes it goes on, since a lost decoder must not stop writes for good.
 //!
 //! A restore gives commits up on purpose, and goes on at least [`RESTORE_GAP`] further. So the followers of the histories
 //! that it has left stand before that leap, and prove nothing.
@@ -31,6 +32,10 @@ pub const RESTORE_GAP: u64 = 1 << 42;
 /// A decoder that has no voter calls several times a second, but one call to a machine that was off may take longer.
 const HEARING_MIN: Duration = Duration::from_millis(400);
 const HEARING_MAX: Duration = Duration::from_secs(2);
+/// For the first call to a voter that has had followers. After a power cut their machines may be the slower to start.
+pub const KNOWN_FOLLOWER_WAIT: Duration = Duration::from_secs(30);
+/// An empty control file, there from a follower's first call until one has been awaited in vain.
+const FOLLOWED: &str = "followed";
 /// For the replicas of a decoder that holds nothing itself to call it, and for it to call again.
 const EMPTY_DECODER_WAIT: Duration = Duration::from_secs(1);
 
@@ -53,6 +58,11 @@ impl Followers {
     pub fn hear(&self, tip: Tip) {
         self.furthest
             .send_if_modified(|furthest| std::mem::replace(furthest, (*furthest).max(Some(tip.lsn))).is_none());
+    }
+
+    /// Whether any has called, even one that holds nothing.
+    pub fn has_any_called(&self) -> bool {
+        self.furthest().is_some() || self.first_empty_call.get().is_some()
     }
 
     pub async fn await_calls(&self, listening_since: Instant) {
@@ -138,4 +148,20 @@ pub fn forget(env: &Env, data: &Path) -> Result<(), Fault> {
 
 fn path(data: &Path) -> PathBuf {
     data.join("behind")
+}
+
+/// Whether the directory's voter has had a follower, which may hold more than the directory.
+pub fn has_been_followed(env: &Env, data: &Path) -> bool {
+    env.disk.open(&data.join(FOLLOWED)).is_ok()
+}
+
+/// A failure costs only a shorter wait at the next start.
+pub fn note_followed(env: &Env, data: &Path) {
+    if !has_been_followed(env, data) {
+        let _ = control::write(env, &data.join(FOLLOWED), &());
+    }
+}
+
+pub fn forget_followers(env: &Env, data: &Path) -> Result<(), Fault> {
+    control::remove(env, &data.join(FOLLOWED))
 }

@@ -115,14 +115,31 @@ impl Lifecycle {
         admission: &Admission,
         listening_since: Instant,
     ) -> Result<(), Fault> {
-        let Node { followers, stopping, .. } = &*self.node;
         if admission.is_ahead_of(wal) {
             return Err(Fault::Diverged("a node of its group that has no vote holds commits that it lacks".into()));
         }
         if std::mem::take(&mut self.awaits_followers) {
-            stopping.run_until_cancelled(followers.await_calls(listening_since)).await.ok_or(Fault::Stopping)?;
+            while !self.hear_followers(listening_since).await? {}
         }
-        behind::check_reaches(wal.log().end(), followers.furthest()).map_err(Fault::Diverged)
+        behind::check_reaches(wal.log().end(), self.node.followers.furthest()).map_err(Fault::Diverged)
+    }
+
+    /// Gives followers a moment to call. Returns false if one that has called before is still to be awaited.
+    async fn hear_followers(&self, listening_since: Instant) -> Result<bool, Fault> {
+        let Node { env, options, followers, stopping, trouble, .. } = &*self.node;
+        stopping.run_until_cancelled(followers.await_calls(listening_since)).await.ok_or(Fault::Stopping)?;
+        if followers.has_any_called() || options.trust_disk || !behind::has_been_followed(env, &options.data) {
+            return Ok(true);
+        }
+        if listening_since.elapsed() > behind::KNOWN_FOLLOWER_WAIT {
+            return behind::forget_followers(env, &options.data).map(|()| true);
+        }
+        trouble.report(format!(
+            "waiting up to {} s for a decoder, which would tell if this disk is an old one; --trust-disk does without",
+            behind::KNOWN_FOLLOWER_WAIT.as_secs()
+        ));
+        let pause = sleep(env.jittered(options.election_timeout));
+        stopping.run_until_cancelled(pause).await.map(|()| false).ok_or(Fault::Stopping)
     }
 
     /// A group that starts with no leader may have been given old disks all round.
@@ -135,8 +152,9 @@ impl Lifecycle {
     ) -> Result<Admission, Fault> {
         let Node { env, options, followers, stopping, trouble, .. } = &*self.node.clone();
         let is_first = std::mem::take(&mut self.awaits_followers) && !options.trust_disk;
-        if is_first && admission.leaderless_reach.is_some() {
-            stopping.run_until_cancelled(followers.await_calls(listening_since)).await.ok_or(Fault::Stopping)?;
+        while is_first && admission.leaderless_reach.is_some() && !self.hear_followers(listening_since).await? {
+            // The others may have elected a leader meanwhile.
+            admission = self.join(Some(wal)).await?.expect("a voter with a log makes no database");
         }
         let held = followers.furthest().filter(|_| is_first || awaited.is_some());
         let lack = |it: &Admission| behind::check_reaches(it.leaderless_reach.filter(|_| !it.is_alone)?, held).err();

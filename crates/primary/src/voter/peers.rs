@@ -11,10 +11,14 @@ use tokio::time::timeout;
 use super::{Node, base_backup, behind};
 
 pub async fn answer(node: &Node, request: Request, link: &mut Link) -> Result<(), Broken> {
+    let had_any_called = node.followers.has_any_called();
     match request.tip() {
         Some(tip) => hear(node, tip),
         None if matches!(request, Request::WatchVoter(_)) => node.followers.hear_empty(),
         None => {}
+    }
+    if !had_any_called && node.followers.has_any_called() {
+        behind::note_followed(&node.env, &node.options.data);
     }
     let (_, _, ended) = node.group.committed_log()?;
     let answering = answer_from(node, node.store()?, request, link);

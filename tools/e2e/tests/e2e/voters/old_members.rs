@@ -4,9 +4,9 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use super::TABLE;
-use super::orders::execute;
-use crate::harness::{Group, Shows, connect, expect_failure, output_of, wait_for};
+use super::orders::{Taken, execute};
+use super::{Cluster, TABLE};
+use crate::harness::{Group, Shows, assert_mentions, connect, expect_failure, output_of, wait_for};
 
 /// An election may come in between, so it is run until it succeeds.
 pub(super) async fn change(group: &Group, verb: &str, voter: usize) {
@@ -50,6 +50,48 @@ async fn removed_voters_elect_no_leader_of_their_own() {
         assert_eq!(leader, None, "one that lacks an acknowledged order takes writes");
     })
     .await;
+}
+
+/// The decoder is away for far longer than voters that have had none would wait.
+#[tokio::test]
+async fn voters_on_old_disks_that_have_had_a_decoder_wait_for_it() {
+    let Cluster { mut group, decoder, replica } = Cluster::start(3).await;
+    for voter in &group.voters {
+        wait_for("the decoder's call", async || voter.data.join("followed").exists().then_some(())).await;
+    }
+    group.voters.iter_mut().for_each(|voter| voter.kill());
+    for voter in &mut group.voters {
+        output_of(Command::new("cp").arg("-a").args([&voter.data, &voter.data.with_extension("old")]));
+        voter.start();
+    }
+    Taken::one(&group.write_url()).await.are_all_on(&replica).await;
+    decoder.pause();
+
+    group.voters.iter_mut().for_each(|voter| voter.wipe());
+    for voter in &mut group.voters {
+        fs::rename(voter.data.with_extension("old"), &voter.data).unwrap();
+        voter.start();
+    }
+    let leader = tokio::time::timeout(Duration::from_secs(6), group.leader()).await.ok();
+    assert_eq!(leader, None, "one that lacks an acknowledged order takes writes");
+    decoder.resume();
+    for voter in &group.voters {
+        voter.wait_until("has stopped", |status| status.cause.iter().any(|it| it.contains("disk is behind"))).await;
+    }
+}
+
+#[tokio::test]
+async fn a_trust_in_the_disk_that_stays_among_the_flags_counts_once() {
+    let mut group = Group::start(3, &[]).await;
+    execute(&group.write_url(), TABLE).await;
+    group.voters[0].kill();
+    let voter = &mut group.voters[1];
+    voter.flags.push("--trust-disk".into());
+    voter.restart().await;
+    voter.kill();
+    voter.start();
+    voter.wait_until("asks the others", |status| status.cause.iter().any(|it| it.contains("waiting to hear"))).await;
+    assert_mentions(&voter.log(), &["--trust-disk is ignored"]);
 }
 
 #[tokio::test]
