@@ -74,3 +74,18 @@ async fn an_update_from_before_a_key_was_valid_again_is_left_to_the_copy() {
         assert_eq!(trio.copies_of("orders"), 1, "the key has not returned");
     }
 }
+
+/// `ALTER TYPE` does not wait for those who write a table that has the type.
+#[tokio::test]
+async fn a_table_is_not_taken_for_empty_once_an_open_load_has_sent_rows_to_it() {
+    let trio = Trio::reading_wal("CREATE TYPE address AS (street text)").await;
+    wait_for("the catalog", async || trio.decoder.log().find("taken from the WAL from now on")).await;
+    trio.run("CREATE TABLE customers (id int PRIMARY KEY, home address)").await;
+    let job =
+        trio.begin("INSERT INTO customers SELECT g, ROW(md5(g::text))::address FROM generate_series(1, 20000) g").await;
+    trio.wait_for_staging().await;
+    trio.run("ALTER TYPE address ADD ATTRIBUTE city text").await;
+    sql(&job, "COMMIT").await;
+    trio.assert_returns("customers").await;
+    assert!(!trio.decoder.log().contains("please report this bug"), "{}", trio.decoder.log());
+}
