@@ -26,7 +26,7 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "TABLE,..", value_delimiter = ',')]
     exclude: Vec<String>,
 
-    /// Keep these columns off the replicas. One that is named without a table is meant in all of them, and must exist; *.COLUMN need not
+    /// Keep these columns off the replicas. One that is named without a table is meant in all of them. *.COLUMN says that it is yet to come
     #[arg(long, value_name = "[TABLE.]COLUMN,..", value_delimiter = ',', value_parser = sql_names)]
     exclude_columns: Vec<String>,
 

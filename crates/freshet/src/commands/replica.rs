@@ -97,6 +97,9 @@ impl Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    if args.salvage {
+        directory::become_owner(&args.node.data)?;
+    }
     let memory = args.memory();
     if memory < ROOMY_MEMORY {
         process::free_huge_blocks_at_once();

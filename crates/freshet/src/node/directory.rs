@@ -7,7 +7,9 @@
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -43,6 +45,18 @@ const LOCK_POLL: Duration = Duration::from_millis(20);
 /// Makes the directory this process's until it exits.
 pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
     claim_as(data, &role.to_string())
+}
+
+/// For root, starts this command again as the user whose node the directory is, if that is another.
+pub fn become_owner(data: &Path) -> anyhow::Result<()> {
+    let Some(role) = fs::metadata(data.join(ROLE)).ok().filter(|role| geteuid().is_root() && role.uid() != 0) else {
+        return Ok(());
+    };
+    let mut words = std::env::args_os();
+    // By this name the program can be run even where that user may not look into its directory.
+    let mut command = Command::new("/proc/self/exe");
+    let failure = command.arg0(words.next().unwrap_or_default()).args(words).uid(role.uid()).gid(role.gid()).exec();
+    Err(failure).with_context(|| format!("cannot run as user {}, who owns {}", role.uid(), data.display()))
 }
 
 /// Makes older builds refuse the directory. It must precede any write that they could misread.

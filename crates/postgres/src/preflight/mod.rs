@@ -1,6 +1,7 @@
 //! Finds everything that must change on the source before it can be followed, and says how. It changes nothing
 //! itself: the DDL that it tries is rolled back. What is wrong with one table is no such thing: that table is set aside, and the others go ahead.
 
+mod bare_columns;
 pub(crate) mod failover;
 pub(crate) mod front_end;
 mod privileges;
@@ -10,14 +11,13 @@ use std::collections::btree_map::Entry;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_translate::Catalog;
-use freshet_translate::choices::{Choices, ColumnName};
+use freshet_translate::choices::Choices;
 use freshet_translate::judge::Precedent;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
 use freshet_types::{RefusedColumn, TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
-use tracing::warn;
 
 use crate::connection::{Connection, array, hosts, in_time, wal};
 use crate::copy::as_owner;
@@ -173,7 +173,7 @@ pub(crate) async fn check_new_publication(source: &Source, earlier: &Catalog) ->
     verdict(publication_problems(&mut sql, source).await?)
 }
 
-/// Fails if an entry of `--exclude` names no table, or a bare one of `--exclude-columns` no column, unless it is among the `earlier` ones.
+/// Fails if an entry of `--exclude` names no table, or one of `--exclude-columns` [looks mistyped](bare_columns), unless it is among the `earlier` ones.
 pub(crate) async fn check_exclusions(source: &Source, earlier: &Choices) -> Result<()> {
     let Choices { excluded, excluded_columns, .. } = source.choices();
     let has_new_bare_name = excluded_columns.difference(&earlier.excluded_columns).any(|it| it.table.is_empty());
@@ -184,14 +184,13 @@ pub(crate) async fn check_exclusions(source: &Source, earlier: &Choices) -> Resu
     verdict(idle_exclusions(&mut sql, source, earlier).await?)
 }
 
-/// An entry of `--exclude-columns` with the wrong case, or the wrong table, leaks nothing: the judge sets tables aside.
+/// An entry of `--exclude-columns` with the wrong table leaks nothing, since the judge sets tables aside.
 async fn idle_exclusions(sql: &mut Connection, source: &Source, earlier: &Choices) -> Result<Vec<String>> {
     let Choices { excluded, excluded_columns, .. } = source.choices();
-    let column_row = |it: &ColumnName| [&it.to_string(), &*it.column].map(escape_literal).join(", ");
-    let columns = excluded_columns.difference(&earlier.excluded_columns).filter(|it| it.table.is_empty());
-    let columns = Vec::from_iter(columns.filter(|it| !source.future_columns.contains(it)).map(column_row));
-    let mut problems = complaints(sql, include_str!("idle-columns.sql"), columns).await?;
-    problems.extract_if(.., |it| it.contains("; perhaps you mean ")).for_each(|of_case| warn!("{of_case}"));
+    let mut problems = Vec::new();
+    for new in excluded_columns.difference(&earlier.excluded_columns).filter(|it| it.table.is_empty()) {
+        problems.extend(bare_columns::complaint(sql, source, new).await?);
+    }
     let table_row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
     let tables = excluded.difference(&earlier.excluded).filter_map(|name| TableName::parse(name));
     let tables = Vec::from_iter(tables.map(table_row));

@@ -210,16 +210,19 @@ async fn a_bare_column_with_a_wrong_letter_is_refused_and_a_future_one_is_named_
     let mut decoder = decoder_at(&postgres.address, &["--exclude-columns=pasword"]);
     decoder.start();
     wait_for_log(&decoder, "cannot follow").await;
-    assert_mentions(&decoder.log(), &["--exclude-columns pasword matches no column", "'*.pasword'"]);
+    assert_mentions(&decoder.log(), &["--exclude-columns pasword matches no column", "'*.pasword'", r#"'"password"'"#]);
     assert_has_no_secret(&decoder);
 
-    *decoder.flags.last_mut().unwrap() = "--exclude-columns=password,*.token".into();
+    *decoder.flags.last_mut().unwrap() = "--exclude-columns=password,token,*.notes".into();
     decoder.restart().await;
     let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     // The two forms are one exclusion, so the stream has it already.
-    *trio.decoder.flags.last_mut().unwrap() = "--exclude-columns=password,token".into();
+    *trio.decoder.flags.last_mut().unwrap() = "--exclude-columns=password,token,notes".into();
     trio.decoder.restart().await;
-    trio.run("ALTER TABLE orders ADD token text; INSERT INTO orders VALUES (1, 'first', 'hunter')").await;
+    trio.run(
+        "ALTER TABLE orders ADD token text, ADD notes text; INSERT INTO orders VALUES (1, 'first', 'hunter', 'hunter')",
+    )
+    .await;
     wait_for_answer(&trio.replica, "SELECT note FROM orders", "first").await;
     assert_eq!(trio.read("TABLE orders").await, ["1|first"]);
     assert_has_no_secret(&trio.decoder);

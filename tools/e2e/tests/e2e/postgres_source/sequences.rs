@@ -26,21 +26,16 @@ const SLOW_READINGS: &str = "ALTER FUNCTION pg_catalog.pg_sequence_last_value RE
 
 #[tokio::test]
 async fn no_reading_outlasts_a_restore_that_has_lost_commits() {
-    restore_and_use_more_ids("INSERT INTO imports DEFAULT VALUES", false).await;
+    restore_and_use_more_ids("INSERT INTO imports DEFAULT VALUES").await;
 }
 
 #[tokio::test]
 async fn nor_one_that_has_lost_only_wal() {
-    restore_and_use_more_ids("SELECT", false).await;
-}
-
-#[tokio::test]
-async fn not_even_if_the_decoder_that_met_the_restore_ends_before_it_reads_them() {
-    restore_and_use_more_ids("SELECT", true).await;
+    restore_and_use_more_ids("SELECT").await;
 }
 
 /// The lost history's reading claims more WAL than the restored source has.
-async fn restore_and_use_more_ids(lost: &str, has_brief_session: bool) {
+async fn restore_and_use_more_ids(lost: &str) {
     let mut trio =
         Trio::start("CREATE TABLE imports (id serial PRIMARY KEY); INSERT INTO imports DEFAULT VALUES").await;
     let (backup, value) = (trio.back_up().await, "SELECT last_value FROM imports_id_seq");
@@ -50,14 +45,35 @@ async fn restore_and_use_more_ids(lost: &str, has_brief_session: bool) {
     assert_eq!(sql(&replica, value).await, trio.run(value).await);
     trio.restore(&backup).await;
     trio.run(SLOW_READINGS).await;
-    if has_brief_session {
-        let (_, slow_function) = SLOW_READINGS.split_once("CREATE").unwrap();
-        trio.run(&format!("CREATE OR REPLACE {}", slow_function.replace("pg_sleep(2)", "pg_sleep(600)"))).await;
-        trio.decoder.restart().await;
-        trio.catch_up(&trio.replica).await;
-        trio.decoder.kill();
-        trio.run(&format!("CREATE OR REPLACE {slow_function}")).await;
-    }
+    trio.run("INSERT INTO imports SELECT FROM generate_series(1, 100)").await;
+    trio.decoder.restart().await;
+    let has_rows = async || rows_or_refusal(&replica, "SELECT 1 FROM imports OFFSET 100").await.ok()?.pop();
+    wait_for("the new rows", has_rows).await;
+    assert_eq!(sql(&replica, value).await, trio.run(value).await);
+}
+
+/// A setting slows the readings, since a change of the function would be a commit, and withdraw the old reading.
+#[tokio::test]
+async fn not_even_if_the_decoder_that_met_the_restore_ends_before_it_reads_them() {
+    let slowed = SLOW_READINGS.replace("(2)", "(coalesce(current_setting(''test.pause'', true), ''0'')::int)");
+    let imports = "CREATE TABLE imports (id serial PRIMARY KEY); INSERT INTO imports DEFAULT VALUES";
+    let mut trio = Trio::start(&format!("{imports}; {slowed}")).await;
+    let (backup, value) = (trio.back_up().await, "SELECT last_value FROM imports_id_seq");
+    trio.run(&"SELECT pg_logical_emit_message(false, 'test', ''), pg_switch_wal();".repeat(3)).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    assert_eq!(sql(&replica, value).await, trio.run(value).await);
+    trio.restore(&backup).await;
+    let pause = async |trio: &Trio, seconds: u32| {
+        trio.postgres.install("postgresql.auto.conf", format!("test.pause = {seconds}").as_bytes());
+        trio.run("SELECT pg_reload_conf()").await;
+        trio.wait_on_source(&format!("current_setting('test.pause', true) = '{seconds}'")).await;
+    };
+    pause(&trio, 600).await;
+    trio.decoder.restart().await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+
+    pause(&trio, 2).await;
     trio.run("INSERT INTO imports SELECT FROM generate_series(1, 100)").await;
     trio.decoder.restart().await;
     let has_rows = async || rows_or_refusal(&replica, "SELECT 1 FROM imports OFFSET 100").await.ok()?.pop();

@@ -1,15 +1,14 @@
 //! A replica that cannot open its store, or its stream, deletes nothing that may be the last copy of a commit.
 
 use std::fs;
-use std::os::unix::fs::{chown, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-
-use freshet_net::status::Role;
+use std::process::Command;
 
 use super::super::lost_in_restores::LOST;
 use super::super::{ORDERS, Trio};
 use super::{kept_by, lose, salvage};
-use crate::harness::{Node, assert_mentions, error_of, wait_for};
+use crate::harness::{assert_mentions, output_of, wait_for};
 
 fn store_in(data: &Path) -> PathBuf {
     fs::read_dir(data.join("store")).unwrap().next().unwrap().unwrap().path()
@@ -121,18 +120,19 @@ async fn a_file_that_the_system_refuses_to_open_stops_the_replica_and_is_no_dama
     trio.assert_same("orders").await;
 }
 
-/// Only root can use another user's directory, so for any other there is nothing to refuse.
+/// Only root can use another user's directory, so for any other there is nothing to test.
 #[tokio::test]
 async fn root_does_not_leave_its_files_in_another_users_directory() {
-    let mut trio = Trio::start(ORDERS).await;
+    let mut trio = Trio::start(&format!("{ORDERS} {LOST}")).await;
     trio.replica.terminate().await;
     if rustix::process::geteuid().is_root() {
-        chown(trio.replica.data.join("role"), Some(740), None).unwrap();
-        let mut reader = Node::new(Role::Replica, &["--salvage"]);
-        reader.data = trio.replica.data.clone();
-        reader.start();
-        assert!(!reader.exit().await.success());
-        assert_mentions(&error_of(&mut reader.command()), &["another user", "740"]);
+        let data = trio.replica.data.clone();
+        output_of(Command::new("chown").args(["-R", "740:740"]).arg(data.parent().unwrap()));
+        assert_eq!(salvage(data.clone(), "SELECT note FROM orders").await, ["lost"]);
+        trio.replica.start();
+        assert!(!trio.replica.exit().await.success());
+        assert_mentions(&trio.replica.log(), &["another user", "740"]);
+        assert_eq!(output_of(Command::new("find").arg(&data).args(["-user", "0"])), "");
     }
 }
 
