@@ -20,7 +20,7 @@ pub(super) async fn complaint(sql: &mut Connection, source: &Source, entry: &Col
         return Ok(None);
     }
     let query = catalog::without_comments(include_str!("idle-columns.sql"));
-    let columns = sql.ask_names(&query.replace("$NAME", &escape_literal(&entry.column))).await?;
+    let columns: Vec<String> = sql.ask_names(&query.replace("$NAME", &escape_literal(&entry.column))).await?;
     if columns.contains(&entry.column) {
         return Ok(None);
     }
