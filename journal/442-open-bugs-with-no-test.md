@@ -29,7 +29,6 @@ Each was seen on real processes. The causes are by reading.
 
 ## Only by reading
 
-- An index goes unseen if `indisvalid` is cleared in one statement and `indisready` in the next.
 - Before the first copy lists its tables, one that was made and renamed while no decoder ran is caught only by its key's name.
 
 ## Reported with no script
