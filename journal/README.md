@@ -221,6 +221,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [146](146-restoring.md) Restoring from a voter or a replica
 - [168](168-what-three-voters-still-lacked.md) A killed replica's spools, a full leader, and a removal that waits
 - [169](169-one-url-and-a-night-that-goes-on.md) One URL for four drivers, and a night that outlasts its leader
+- [711](711-waiting-for-a-known-follower.md) Waiting for a known follower
 
 ## Behind PostgreSQL
 

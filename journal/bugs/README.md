@@ -27,6 +27,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A copy from a standby made that standby lose committed rows](copy-corrupts-the-standby-beside-a-savepoint.md)
 - Fixed: [Behind a standby, a commit that drops many tables was applied on top of the copy that had it](copy-from-a-standby-doubles-a-commit-that-drops-tables.md)
 - Fixed: [On 14.0, a copy could stop waiting for a writer that was prepared](copy-stops-waiting-for-a-writer-that-prepares.md)
+- Fixed: [A crash just after a table had halted lost its last rows](crash-just-after-a-halt-drops-the-last-copy.md)
 - Fixed: [A damaged voter that had led alone replaced its files with those of a removed voter](damaged-lone-voter-copies-a-removed-one.md)
 - Fixed: [The decoder dropped another subscriber's slot, and that subscriber skipped commits](decoder-drops-a-subscribers-slot.md)
 - Fixed: [The decoder rewrote its user's publication, and another subscriber lost commits](decoder-rewrites-the-users-publication.md)
@@ -558,6 +559,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The binder's helpers could be called by their quoted names](internal-function-is-called-by-its-quoted-name.md)
 - Closed: [A job that enables row security sends its rows to the spools](job-that-enables-row-security-spools-its-rows.md)
 - Fixed: [A job that adds a protected row type to a composite type sends its values to the spools](job-that-widens-a-composite-spools-private-rows.md)
+- Fixed: [A kept copy showed the tables and columns that were excluded later](kept-copy-shows-what-is-excluded-later.md)
 - Fixed: [A source that was given as keywords lost its `sslmode`](keyword-string-loses-its-sslmode.md)
 - Fixed: [In UTF-8, a name with one of the last 128 characters of Unicode was misspelled to the source](last-characters-of-unicode-taken-for-bad-bytes.md)
 - Fixed: [A later overload took over a policy and a view](later-overload-takes-over-a-policy.md)
@@ -624,6 +626,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A standby decoder with other flags sent excluded columns and tables](standby-decoder-sends-excluded-columns.md)
 - Fixed: [A table that took an excluded name and gave it up again, while no decoder ran, was replicated](table-renamed-unseen-escapes-its-exclusion.md)
 - Fixed: [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](table-that-leaves-no-trace-escapes-its-exclusion.md)
+- Fixed: [The defaults, checks and comments of excluded things reached replicas](texts-of-excluded-things-reach-replicas.md)
 - Fixed: [A table that is only left out of `--tables` does not make its row type private](unlisted-tables-row-type-is-not-private.md)
 - Fixed: [A node that could not read users.toml kept the sessions of removed users](unreadable-users-file-keeps-removed-users.md)
 - Fixed: [After a restore, a table that had been rotated unseen was replicated](unseen-rename-leaks-after-lost-commits.md)
