@@ -315,7 +315,7 @@ impl Store {
         if applied < self.applied() {
             return Ok(());
         }
-        self.0.shared.sweep_lasting(applied)?;
+        self.0.shared.lasting.sweep(&self.0.shared.engine, || self.0.shared.visibility.flushed().applied, applied)?;
         self.0.shared.engine.write(Key::Mark.set(&Flushed { applied, replay_from }))?;
         self.0.shared.visibility.publish(applied);
         self.0.applied.send_replace(applied);

@@ -1,4 +1,4 @@
-//! Finds the tables that a replica's status must speak of.
+//! Finds the tables that a replica's status must speak of, and holds the snapshots in which those could last be read.
 //!
 //! Status is sampled several times a second, and a catalog may have 50,000 tables and never rest. So
 //! the catalog is read once, and after that only the definitions that are written.
@@ -6,13 +6,36 @@
 use std::collections::BTreeSet;
 
 use freshet_types::database::View;
-use freshet_types::{Lsn, SqlResult, Table, TableState};
+use freshet_types::{Fault, Lsn, SqlResult, Table, TableState};
 
-use crate::Store;
 use crate::catalog::TroubledTable;
 use crate::indexer::{catalog_keys, live_definitions};
+use crate::{Lasting, Snapshot, Store};
+
+/// A snapshot that an earlier run has [made lasting](Store::make_lasting), with the tables that it was held for.
+pub struct LeftSnapshot {
+    pub view: Snapshot,
+    pub tables: Vec<String>,
+    pub lasting: Lasting,
+}
 
 impl Store {
+    /// Has one of this store's snapshots outlast a crash, for the sake of these tables. Only the publisher may call it.
+    pub fn make_lasting(&self, view: &Snapshot, tables: Vec<String>) -> Result<Lasting, Fault> {
+        let shared = &self.0.shared;
+        shared.lasting.hold(&shared.engine, shared.visibility.readers.pin_past(view.lsn()), tables)
+    }
+
+    /// The lasting snapshots that the store's files had, oldest first. Each is given once.
+    pub fn take_left_snapshots(&self) -> Vec<LeftSnapshot> {
+        let shared = &self.0.shared;
+        shared.lasting.take_left(|pin, tables, lasting| LeftSnapshot {
+            view: Snapshot::pinned(shared.clone(), pin),
+            tables,
+            lasting,
+        })
+    }
+
     /// The tables that do not stream, or have a column that no query may read, in the catalog's order.
     pub fn troubled_tables(&self) -> SqlResult<Vec<TroubledTable>> {
         let shared = &self.0.shared;
