@@ -12,22 +12,21 @@ use freshet_types::{Fault, Lsn};
 use parking_lot::Mutex;
 
 use crate::engine::{Batch, Engine};
-use crate::readers::{Readers, SnapshotPin};
 use crate::system::Key;
 
 /// While any clone lives, a store that is opened after a crash has the snapshot again.
 #[derive(Clone)]
 pub struct Lasting(Arc<()>);
 
-#[derive(Default)]
-pub(crate) struct LastingSnapshots {
+/// A `Pin` keeps what a snapshot sees from being collected.
+pub(crate) struct LastingSnapshots<Pin> {
     /// Spares each commit the lock.
     has_any: AtomicBool,
-    by_position: Mutex<BTreeMap<Lsn, Entry>>,
+    by_position: Mutex<BTreeMap<Lsn, Entry<Pin>>>,
 }
 
-struct Entry {
-    pin: Arc<SnapshotPin>,
+struct Entry<Pin> {
+    pin: Pin,
     tables: Vec<String>,
     state: State,
 }
@@ -40,31 +39,31 @@ enum State {
     Deleted(Lsn),
 }
 
-impl LastingSnapshots {
+impl<Pin: Clone> LastingSnapshots<Pin> {
     /// Pins the snapshots that a store's rows name. Call it before anything can be collected.
-    pub fn recover(rows: BTreeMap<Lsn, Vec<String>>, readers: &Readers) -> LastingSnapshots {
+    pub fn recover(rows: BTreeMap<Lsn, Vec<String>>, pin: impl Fn(Lsn) -> Pin) -> LastingSnapshots<Pin> {
         let has_any = AtomicBool::new(!rows.is_empty());
-        let entry = |(lsn, tables)| (lsn, Entry { pin: readers.pin_past(lsn), tables, state: State::Left });
+        let entry = |(lsn, tables)| (lsn, Entry { pin: pin(lsn), tables, state: State::Left });
         LastingSnapshots { has_any, by_position: Mutex::new(rows.into_iter().map(entry).collect()) }
     }
 
     /// Names the pinned snapshot in a row, unless that says the same already.
-    pub fn hold(&self, engine: &impl Engine, pin: Arc<SnapshotPin>, tables: Vec<String>) -> Result<Lasting, Fault> {
+    pub fn hold(&self, engine: &impl Engine, lsn: Lsn, pin: Pin, tables: Vec<String>) -> Result<Lasting, Fault> {
         let mut entries = self.by_position.lock();
-        let written = entries.get(&pin.lsn).filter(|entry| !matches!(entry.state, State::Deleted(_)));
+        let written = entries.get(&lsn).filter(|entry| !matches!(entry.state, State::Deleted(_)));
         if written.is_none_or(|entry| entry.tables != tables) {
-            engine.write(Key::Lasting(pin.lsn).set(&tables))?;
+            engine.write(Key::Lasting(lsn).set(&tables))?;
         }
         let holders = written.and_then(|entry| if let State::Held(it) = &entry.state { it.upgrade() } else { None });
         let lasting = Lasting(holders.unwrap_or_default());
-        entries.insert(pin.lsn, Entry { pin, tables, state: State::Held(Arc::downgrade(&lasting.0)) });
+        entries.insert(lsn, Entry { pin, tables, state: State::Held(Arc::downgrade(&lasting.0)) });
         self.has_any.store(true, Relaxed);
         Ok(lasting)
     }
 
     /// Gives `take` each snapshot of an earlier run that nobody has taken yet, oldest first.
-    pub fn take_left<T>(&self, take: impl Fn(Arc<SnapshotPin>, Vec<String>, Lasting) -> T) -> Vec<T> {
-        let hand_over = |entry: &mut Entry| {
+    pub fn take_left<T>(&self, take: impl Fn(Pin, Vec<String>, Lasting) -> T) -> Vec<T> {
+        let hand_over = |entry: &mut Entry<Pin>| {
             let lasting = Lasting(Arc::default());
             entry.state = State::Held(Arc::downgrade(&lasting.0));
             take(entry.pin.clone(), entry.tables.clone(), lasting)

@@ -11,6 +11,7 @@ use crate::engine::{Access, Cursor, Engine};
 use crate::indexes::Indexes;
 use crate::lasting::LastingSnapshots;
 use crate::metadata::{Metadata, MetadataWriter};
+use crate::readers::SnapshotPin;
 use crate::segments::{Layers, Shown};
 use crate::system::{self, Key};
 use crate::transactions::StatusLookup;
@@ -24,7 +25,7 @@ pub struct Shared {
     pub splitting: Mutex<()>,
     pub indexes: Indexes,
     pub balances: Balances,
-    pub lasting: LastingSnapshots,
+    pub lasting: LastingSnapshots<Arc<SnapshotPin>>,
     /// See [`Store::amend_definitions`](crate::Store::amend_definitions).
     pub amended: OnceLock<BTreeMap<TableId, Arc<Table>>>,
 }

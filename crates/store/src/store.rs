@@ -121,7 +121,7 @@ impl Store {
         } = Recovered::read(rows.cursor(Access::Bulk(&system::span().end)))?;
         // Readers may still be held before those tables' definitions, which no replay will write again.
         visibility.troubles.halted.lock().extend(lasting.values().flatten().map(|name| (name.clone(), mark.applied)));
-        let lasting = LastingSnapshots::recover(lasting, &visibility.readers);
+        let lasting = LastingSnapshots::recover(lasting, |lsn| visibility.readers.pin_past(lsn));
         if version < DISK_VERSION {
             // No crash keeps a later write without this one.
             rows.write(Key::Format.set(&DISK_VERSION))?;

@@ -23,7 +23,7 @@ impl Store {
     /// Has one of this store's snapshots outlast a crash, for the sake of these tables. Only the publisher may call it.
     pub fn make_lasting(&self, view: &Snapshot, tables: Vec<String>) -> Result<Lasting, Fault> {
         let shared = &self.0.shared;
-        shared.lasting.hold(&shared.engine, shared.visibility.readers.pin_past(view.lsn()), tables)
+        shared.lasting.hold(&shared.engine, view.lsn(), shared.visibility.readers.pin_past(view.lsn()), tables)
     }
 
     /// The lasting snapshots that the store's files had, oldest first. Each is given once.
