@@ -73,6 +73,10 @@ pub struct Args {
     #[arg(long)]
     salvage: bool,
 
+    /// With --salvage, also show the tables and columns that have been excluded since the copy was made
+    #[arg(long)]
+    lift_exclusions: bool,
+
     #[command(flatten)]
     limits: LimitArgs,
 }
@@ -93,6 +97,9 @@ impl Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    if args.salvage {
+        directory::become_owner(&args.node.data)?;
+    }
     let memory = args.memory();
     if memory < ROOMY_MEMORY {
         process::free_huge_blocks_at_once();
@@ -113,6 +120,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         source_silence_max: args.max_source_silence.into(),
         inherited_files: directory::INHERITED_FILES,
         is_salvage: args.salvage,
+        lifts_exclusions: args.lift_exclusions,
         role_names: sql.role_names(),
         indexes: Some(indexes),
         log: args.node.log_options(),
