@@ -58,4 +58,4 @@ Files are listed and not tables, since the job's locks keep them their tables' u
 300 idle jobs of 5,000 savepoints, two decoders of 256 MB, a cap of 1 GB, and 1.6 GB of other WAL. One run of a quick build, on 32 cores at a load of 140. All rows were right, and nothing was copied.
 The slot held at most 628 MiB, a decoder at most 141 MiB, and the worst lag without a fault was 1.6 s. All 300 resumed at each of three takeovers, but commits waited 14 to 17 s.
 That run asked the source about all 1.5 million savepoints, which is the likely cause.
-It is now asked about each job's last one, and about the others only if that has aborted.
+It is now asked about each job's last one, and about the others only if that has aborted. In one more run, commits then waited 0.5 to 0.6 s at each takeover.
