@@ -9,7 +9,7 @@ use std::path::Path;
 use bytes::Bytes;
 use freshet_env::Env;
 use freshet_log::{control, inspect_segment};
-use freshet_net::status::Role;
+use freshet_net::status::{NodeStatus, Role};
 use freshet_store::{EngineKind, Store, StoreOptions};
 use freshet_translate::protections::Protections;
 use freshet_translate::{Catalog, catalog_patch};
@@ -42,7 +42,9 @@ async fn nodes_go_on_from(sample: &Path, front_end: &str) {
         copy_directory(&sample.join(node.role.to_string()), &node.data);
         node.start();
     }
-    let end = decoder.wait_until("has opened its stream", |status| status.received.is_some()).await.position;
+    // Its position lags until it has released all that it has found on its disk.
+    let has_released = |status: &NodeStatus| status.received == Some(status.position);
+    let end = decoder.wait_until("has opened its stream", has_released).await.position;
     // A replica that is still starting has position zero too, and lists no transaction.
     replica.wait_until("has applied it all", |it| it.received.is_some() && it.position >= end).await;
     // A copy's commit may come before its rows.

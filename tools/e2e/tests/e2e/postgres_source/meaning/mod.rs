@@ -79,10 +79,10 @@ impl Pair {
     }
 
     async fn plan(&self, query: &str) -> String {
-        let (replica, explain) = (self.trio.catch_up(&self.trio.replica).await, format!("EXPLAIN {query}"));
-        // The first waits for any copy. If that ends between its two planners, it is planned as a report.
-        try_sql(&replica, &explain).await.unwrap();
-        try_sql(&replica, &explain).await.unwrap().join("\n")
+        let replica = self.trio.catch_up(&self.trio.replica).await;
+        // A statement that meets a copy as it ends may be planned as a report.
+        self.trio.replica.wait_until("has stored its copies", |status| status.tables.copying == 0).await;
+        try_sql(&replica, &format!("EXPLAIN {query}")).await.unwrap().join("\n")
     }
 }
 
