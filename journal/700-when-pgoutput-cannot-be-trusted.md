@@ -25,6 +25,8 @@ Four things narrow that, each with its proof:
   That alone was too weak: a job that fills another's new column and sets it `NOT NULL` leaves only its own id there. So its rows must also have every column.
 - A file that `TRUNCATE` made is unknown to a stale catalog, and fails the sender loudly. Only one that was swapped in from another table is misread in silence.
 
+That is not narrow enough. If every job overlaps the next, and a migration of a table that they write, [the table starves](bugs/table-starves-beside-overlapping-jobs-and-migrations.md).
+
 ## A sender that begins in the middle of a migration
 
 | Option | Why not |
