@@ -2,7 +2,7 @@
 
 **Open.** It came with [the rule for rolled-back savepoints](rolled-back-savepoint-loses-a-jobs-later-rows.md).
 
-- **Kind:** Stalls
+- **Kind:** Crashes and hangs
 - **Workaround:** Pause that table's migrations until the open jobs have ended, or use `--read wal`.
 - **Found by:** a model-run test of that fix.
 - **How it showed:** Two workers ran jobs of 8 s, 4 s apart. Each wrote one row of the table, and rolled back a savepoint. Every 3 s a label of the table's enum was renamed, or it got a new partition. None of 98 queries of the table was answered, while `d86555c7` answered all. No row is lost.
