@@ -6,7 +6,7 @@ use tokio_postgres::Client;
 
 use super::promises::{PGOUTPUT, follow, wait_for_log};
 use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{Postgres, rows_or_refusal, sql, wait_for};
+use crate::harness::{Postgres, Shows, expect_failure, rows_or_refusal, sql, wait_for};
 
 const METERS: &str = "CREATE TABLE meters (id int PRIMARY KEY); INSERT INTO meters SELECT generate_series(1, 100);";
 const EVENTS: &str = "CREATE TABLE events (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
@@ -444,4 +444,27 @@ async fn endless_migrations_beside_overlapping_jobs_starve_no_table_and_replace_
     }
     assert!(trio.decoder.log().matches(REPLACED).count() <= 3, "each reconnection may cost one more");
     assert_eq!(trio.decoder.log().matches("moods has been copied").count(), 0);
+}
+
+/// Each job writes the table, and overlaps both the next job and a new name for a label of its enum.
+#[tokio::test]
+async fn a_table_answers_beside_overlapping_jobs_that_write_it_and_its_repeated_migrations() {
+    let moods = "CREATE TYPE mood AS ENUM ('m0', 'calm'); CREATE TABLE moods (id int PRIMARY KEY, mood mood)";
+    let trio = start(&format!("{ORDERS} {moods}"), &PGOUTPUT).await;
+    let (mut earlier, mut is_answered) = (None::<Client>, false);
+    for round in 1..=8 {
+        let batch = format!("INSERT INTO moods VALUES ({round}, 'calm'); SAVEPOINT batch; {}", many_orders(1));
+        let job = trio.begin(&batch).await;
+        trio.catch_up(&trio.replica).await;
+        trio.run(&format!("ALTER TYPE mood RENAME VALUE 'm{}' TO 'm{round}'", round - 1)).await;
+        sql(&job, "ROLLBACK TO batch").await;
+        if let Some(earlier) = earlier.replace(job) {
+            sql(&earlier, "COMMIT").await;
+        }
+        let reader = trio.catch_up(&trio.replica).await;
+        sql(&reader, "SET statement_timeout = '1s'").await;
+        is_answered |= round > 2 && rows_or_refusal(&reader, "SELECT count(*) FROM moods").await.is_ok();
+    }
+    let (bug, failure) = ("table-starves-beside-overlapping-jobs-and-migrations", "the table has never answered");
+    expect_failure(bug, Shows::SometimesSaying(failure), async { assert!(is_answered, "{failure}") }).await;
 }
