@@ -283,7 +283,7 @@ impl KeptCopies {
     pub fn settle_outdated(&self, judge: impl Fn(&Path, &Contents) -> Fate) -> Result<(), Fault> {
         let (disk, mut outdated, mut has_changed) = (&self.env.disk, self.outdated.lock(), false);
         let settled = outdated.iter().try_for_each(|(dir, contents)| {
-            let fate = contents.as_ref().map_or(Fate::Keep, |it| judge(&dir.join(store_within()), it));
+            let fate = contents.as_ref().map_or(Fate::Keep, |it| judge(&self.store_of(dir, it), it));
             has_changed |= !matches!(fate, Fate::Undecided);
             match fate {
                 Fate::Undecided => {}
@@ -309,6 +309,12 @@ impl KeptCopies {
             self.look(&mut outdated);
         }
         settled
+    }
+
+    /// Where a copy has its store's files. One that was moved aside has kept its name.
+    fn store_of(&self, dir: &Path, contents: &Contents) -> PathBuf {
+        let named = contents.is_moved_aside.then(|| control::read::<CurrentStore>(&self.env, &dir.join(COPY)).ok()?);
+        dir.join(named.flatten().map_or_else(store_within, |current| current.store))
     }
 
     /// The copies in `outdated` that are held for the sake of some tables.

@@ -214,20 +214,30 @@ impl Node {
 
     /// A table may have halted while the replica was behind. Then only the outdated store in `files` has its rows.
     fn fate_of_succeeded(&self, files: &Path, copy: &Contents, successor: &Store) -> SqlResult<Fate> {
-        let (now, mut halted) = (successor.snapshot(), Vec::new());
+        let (now, mut halted, mut is_any_set_aside) = (successor.snapshot(), Vec::new(), false);
         let mut catalog = now.scan(TableId::CATALOG, &KeyRange::default())?;
         while let Some((_, row)) = catalog.next()? {
             let table = Table::from_catalog_row(row)?;
-            halted.extend((now.state_of(&table)? != TableState::Streaming).then_some(table.name));
+            let state = now.state_of(&table)?;
+            is_any_set_aside |= matches!(state, TableState::SetAside { .. });
+            halted.extend((state != TableState::Streaming).then_some(table.name));
         }
         if halted.is_empty() {
             return Ok(Fate::Remove);
         }
+        let find_lost = || {
+            let (_outdated, then) = self.directory.open_aside(files, copy.through)?;
+            lost_between(&then, &now, halted.iter())
+        };
+        // It may be damaged, and its last commits are in its stream, so it cannot be narrowed. Nor may it stay unseen for good.
         if copy.is_moved_aside {
-            return Ok(Fate::Undecided);
+            return Ok(match is_any_set_aside.then(find_lost) {
+                None => Fate::Undecided,
+                Some(Ok(lost)) if lost.is_empty() => Fate::Remove,
+                Some(_) => Fate::Keep,
+            });
         }
-        let (_outdated, then) = self.directory.open_aside(files, copy.through)?;
-        let lost = lost_between(&then, &now, halted.iter())?;
+        let lost = find_lost()?;
         Ok(if lost.is_empty() { Fate::Remove } else { Fate::HoldFor(lost) })
     }
 }

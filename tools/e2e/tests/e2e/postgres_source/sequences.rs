@@ -1,5 +1,9 @@
 //! A sequence's value is never behind the rows of the snapshot that reads it.
 
+use freshet_translate::{Catalog, Sequencer};
+use freshet_types::sequences::Sequences;
+use freshet_types::{CommitRecord, Located, Lsn, Record, SourcePosition};
+
 use super::Trio;
 use crate::harness::{Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql, wait_for};
 
@@ -52,33 +56,19 @@ async fn restore_and_use_more_ids(lost: &str) {
     assert_eq!(sql(&replica, value).await, trio.run(value).await);
 }
 
-/// A setting slows the readings, since a change of the function would be a commit, and withdraw the old reading.
-#[tokio::test]
-async fn not_even_if_the_decoder_that_met_the_restore_ends_before_it_reads_them() {
-    let slowed = SLOW_READINGS.replace("(2)", "(coalesce(current_setting(''test.pause'', true), ''0'')::int)");
-    let imports = "CREATE TABLE imports (id serial PRIMARY KEY); INSERT INTO imports DEFAULT VALUES";
-    let mut trio = Trio::start(&format!("{imports}; {slowed}")).await;
-    let (backup, value) = (trio.back_up().await, "SELECT last_value FROM imports_id_seq");
-    trio.run(&"SELECT pg_logical_emit_message(false, 'test', ''), pg_switch_wal();".repeat(3)).await;
-    let replica = trio.catch_up(&trio.replica).await;
-    assert_eq!(sql(&replica, value).await, trio.run(value).await);
-    trio.restore(&backup).await;
-    let pause = async |trio: &Trio, seconds: u32| {
-        trio.postgres.install("postgresql.auto.conf", format!("test.pause = {seconds}").as_bytes());
-        trio.run("SELECT pg_reload_conf()").await;
-        trio.wait_on_source(&format!("current_setting('test.pause', true) = '{seconds}'")).await;
-    };
-    pause(&trio, 600).await;
-    trio.decoder.restart().await;
-    trio.catch_up(&trio.replica).await;
-    trio.decoder.kill();
-
-    pause(&trio, 2).await;
-    trio.run("INSERT INTO imports SELECT FROM generate_series(1, 100)").await;
-    trio.decoder.restart().await;
-    let has_rows = async || rows_or_refusal(&replica, "SELECT 1 FROM imports OFFSET 100").await.ok()?.pop();
-    wait_for("the new rows", has_rows).await;
-    assert_eq!(sql(&replica, value).await, trio.run(value).await);
+/// Its predecessor may have met a restore, and have ended before it read them.
+#[test]
+fn a_sessions_first_commit_withdraws_the_reading_of_an_earlier_one() {
+    let position = SourcePosition { passed: Lsn(1000), ..SourcePosition::default() };
+    let mut log = Sequencer::new(Lsn::FIRST, Lsn::FIRST + 1, position, Catalog::default());
+    log.begin_term(1);
+    let is_withdrawal =
+        |it: &Located| matches!(&it.record, Record::Commit { changes, .. } if *changes == Sequences::forget());
+    let withdrawals = [2000, 3000].map(|end| {
+        log.note_commit(end, CommitRecord { end: Lsn(end.into()), ..CommitRecord::default() }, true);
+        log.finish_frame().frame.records().unwrap().into_iter().filter(is_withdrawal).count()
+    });
+    assert_eq!(withdrawals, [1, 0]);
 }
 
 /// The decoder rests for a second between two readings. The story is told again if one slips in.

@@ -87,6 +87,23 @@ async fn a_damaged_store_goes_once_the_source_is_known_to_have_its_commits() {
     trio.assert_same("orders").await;
 }
 
+/// Its values would outlast every later exclusion, with nobody told.
+#[tokio::test]
+async fn beside_a_table_that_is_set_aside_a_store_goes_if_it_lacks_that_and_is_kept_if_it_does_not_open() {
+    let schema = format!("{ORDERS} CREATE TABLE secrets (id int); CREATE TABLE log (id int PRIMARY KEY, was secrets)");
+    let mut trio = Trio::start_with(&schema, &["--exclude", "secrets"]).await;
+    trio.wait_until_set_aside("log").await;
+    for (lost, kept) in [("copy", 0), ("CURRENT", 1)] {
+        trio.replica.terminate().await;
+        let data = trio.replica.data.clone();
+        fs::remove_file(if lost == "copy" { data.join(lost) } else { store_in(&data).join(lost) }).unwrap();
+        trio.replica.restart().await;
+        let is_judged = async || fs::read_dir(data.join("outdated")).unwrap().next().is_none().then_some(());
+        wait_for("the store to be judged", is_judged).await;
+        assert_eq!(fs::read_dir(data.join("kept")).map_or(0, Iterator::count), kept, "without {lost}");
+    }
+}
+
 #[tokio::test]
 async fn a_base_backup_that_was_never_finished_is_not_moved_aside() {
     let mut trio = Trio::start(ORDERS).await;
