@@ -161,8 +161,8 @@ fn same_as_factor(factor: &TableFactor) -> Option<TableFactor> {
             )
         }
         ("pg_options_to_table", [options], false) => format!(
-            r#"LATERAL (SELECT pg_catalog.split_part("an option", '=', 1) AS option_name,
-                   pg_catalog.substr("an option", nullif(pg_catalog.strpos("an option", '='), 0) + 1) AS option_value
+            r#"LATERAL (SELECT split_part("an option", '=', 1) AS option_name,
+                   substr("an option", nullif(strpos("an option", '='), 0) + 1) AS option_value
                FROM pg_catalog.unnest({options}) AS "an option") AS {table} {}"#,
             listed("")
         ),
