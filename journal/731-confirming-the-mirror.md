@@ -14,7 +14,7 @@ need: tables, views, functions and who may read those. A policy may read anythin
 
 The decoder already compared a digest of all catalog rows about once in a second. It now notes the end of the WAL before each digest or reading,
 and commits that place once the mirror is known to be whole. A report notes which relations of the mirror it reads, its functions too. Before any row or error leaves,
-it waits until that place has passed its snapshot. If those relations' rows are others by then, it starts again.
+it waits until that place has passed its snapshot. If the columns that it has read, or the grants of the objects that it has asked about, are others by then, it starts again.
 
 After `WAIT FOR LSN`, any report that reads the mirror waits in the same way, for that position. A kept copy's operator never waits.
 

@@ -196,6 +196,22 @@ impl MirroredRelation {
         Ok(sum)
     }
 
+    /// The same, of only the rows for which `places` names columns, and of only those.
+    pub fn digest_of_part<'a>(
+        &self,
+        view: &dyn View,
+        places: impl Fn(&[Option<&str>]) -> Option<&'a [usize]>,
+    ) -> SqlResult<u64> {
+        let mut sum = 0_u64;
+        self.scan(view, |row| {
+            if let Some(places) = places(row) {
+                sum = sum.wrapping_add(xxh3_64(&encode_row(&Vec::from_iter(places.iter().map(|&at| row[at])))));
+            }
+            Ok(())
+        })?;
+        Ok(sum)
+    }
+
     /// Scans the rows that begin with `key`, and reads only their pages. A relation's keys must all have one length.
     pub fn look_up(
         &self,

@@ -9,15 +9,16 @@
 //! - up to the statement's snapshot, if it has read both a table's rows and something that the stream does not mark,
 //! - and up to the last position that its session has waited for, whatever it has read of the mirror.
 //!
-//! If the relations that it has read are others by then, it starts again. The cost is a wait of about a second.
+//! If what it has read is other by then, it starts again. The cost is a wait of about a second.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_types::database::View;
-use freshet_types::mirror::{ANSWERS, Mirror};
+use freshet_types::mirror::{ANSWERS, Mirror, MirroredRelation};
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, TableName};
 use parking_lot::Mutex;
 
@@ -55,6 +56,9 @@ pub struct MirrorReads {
 struct Read {
     schema: Box<str>,
     table: Box<str>,
+    columns: Arc<[Box<str>]>,
+    /// Only the rows count that have one of these oids in the first of those columns. With `None`, all do.
+    objects: Option<Arc<BTreeSet<u32>>>,
     /// The snapshot whose mirror it was read from.
     view: Arc<dyn View>,
     /// Whether [`is_marked`] holds for all that was read of it.
@@ -71,18 +75,37 @@ impl MirrorReads {
         }
     }
 
-    /// Notes that the statement has read a relation of the mirror in `view`.
-    pub(super) fn note(&self, name: &TableName<'_>, view: &Arc<dyn View>, is_marked: bool) {
+    /// Notes that the statement has read `columns` of a relation of the mirror in `view`: in all rows, or in those that
+    /// have `object` in the first.
+    pub(super) fn note(
+        &self,
+        name: &TableName<'_>,
+        columns: &[&str],
+        object: Option<u32>,
+        view: &Arc<dyn View>,
+        is_marked: bool,
+    ) {
         let (schema, table, mut all) = (&*name.schema, &*name.table, self.relations.lock());
-        match all.iter_mut().find(|it| (&*it.schema, &*it.table) == (schema, table) && Arc::ptr_eq(&it.view, view)) {
-            Some(known) => known.is_marked &= is_marked,
-            None => all.push(Read {
+        let is_like = |it: &&mut Read| {
+            (&*it.schema, &*it.table, it.is_marked, it.objects.is_some())
+                == (schema, table, is_marked, object.is_some())
+                && it.columns.iter().map(|column| &**column).eq(columns.iter().copied())
+                && Arc::ptr_eq(&it.view, view)
+        };
+        let Some(known) = all.iter_mut().find(is_like) else {
+            return all.push(Read {
                 schema: schema.into(),
                 table: table.into(),
+                columns: columns.iter().map(|&column| column.into()).collect(),
+                objects: object.map(|oid| Arc::new([oid].into())),
                 view: view.clone(),
                 is_marked,
                 confirmed: Lsn::ZERO,
-            }),
+            });
+        };
+        if let Some((objects, oid)) = known.objects.as_mut().zip(object).filter(|(all, oid)| !all.contains(oid)) {
+            Arc::make_mut(objects).insert(oid);
+            known.confirmed = Lsn::ZERO;
         }
     }
 
@@ -110,7 +133,10 @@ impl MirrorReads {
                 let message = format!("{} has changed on the source", read.table);
                 return Err(SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint("Try again shortly."));
             }
-            self.relations.lock()[at].confirmed = due;
+            // Another task may have noted more objects meanwhile.
+            if let Some(known) = self.relations.lock().get_mut(at).filter(|it| it.objects == read.objects) {
+                known.confirmed = due;
+            }
         }
         Ok(())
     }
@@ -121,8 +147,22 @@ impl Read {
         let (name, old, new) =
             (format!("{}.{}", self.schema, self.table), Mirror::shared(&*self.view)?, Mirror::shared(later)?);
         Ok(match (old.relations.get(&name), new.relations.get(&name)) {
-            (Some(old), Some(new)) => old != new && old.digest(&*self.view)? != new.digest(later)?,
+            (Some(old), Some(new)) => old != new && self.digest(old, &*self.view)? != self.digest(new, later)?,
             (old, new) => old != new,
+        })
+    }
+
+    /// Of only what was read. Some other row or column of `pg_class` may change every second, and no try would pass.
+    fn digest(&self, relation: &MirroredRelation, view: &dyn View) -> SqlResult<u64> {
+        let place = |name: &str| relation.columns.iter().position(|column| column.name == name);
+        let Some(places) = self.columns.iter().map(|name| place(name)).collect::<Option<Vec<_>>>() else {
+            return relation.digest(view);
+        };
+        relation.digest_of_part(view, |row| {
+            let is_among = |all: &Arc<BTreeSet<u32>>| {
+                row[places[0]].and_then(|oid| oid.parse().ok()).is_none_or(|oid| all.contains(&oid))
+            };
+            self.objects.as_ref().is_none_or(is_among).then_some(&places[..])
         })
     }
 }

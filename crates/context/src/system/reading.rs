@@ -115,11 +115,16 @@ impl Catalog {
         self.grants.get_or_init(read).clone()
     }
 
-    /// Notes that an answer rests on the [grants](Catalog::grants) in this system table. Those that decide what a replica
-    /// lets a role read `are_marked`.
-    pub fn note_grants(&self, table: &str, are_marked: bool, context: &Context) {
+    /// Notes that an answer rests on the [grants](Catalog::grants) in this system table, of one `object` or of all. Those
+    /// that decide what a replica lets a role read `are_marked`.
+    pub fn note_grants(&self, table: &str, object: Option<u32>, are_marked: bool, context: &Context) {
+        let columns: &[&str] = match table {
+            "pg_class" => &["oid", "relkind", "relowner", "relacl"],
+            "pg_attribute" => &["attrelid", "attnum", "attisdropped", "attacl"],
+            _ => &["oid", "nspname", "nspowner", "nspacl"],
+        };
         if let Some(calls) = &context.frame.calls {
-            calls.mirror_reads.note(&TableName::new(super::PG_CATALOG, table), &self.view, are_marked);
+            calls.mirror_reads.note(&TableName::new(super::PG_CATALOG, table), columns, object, &self.view, are_marked);
         }
     }
 
@@ -230,8 +235,9 @@ impl SystemRelation {
             }),
             Rows::Mirrored(relation) => {
                 if let Some(calls) = &context.frame.calls {
-                    let are_marked = wanted.iter().all(|&at| is_marked(&self.name, &self.columns[at].name));
-                    calls.mirror_reads.note(&self.name, view, are_marked && !wanted.is_empty());
+                    let columns = Vec::from_iter(wanted.iter().map(|&at| &*self.columns[at].name));
+                    let are_marked = columns.iter().all(|column| is_marked(&self.name, column));
+                    calls.mirror_reads.note(&self.name, &columns, None, view, are_marked && !wanted.is_empty());
                 }
                 let view = &**view;
                 let verifiers = Verifiers::among(&self.name, relation, wanted, view, context)?;

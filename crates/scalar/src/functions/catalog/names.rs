@@ -225,6 +225,7 @@ fn bare_type_named(name: &str, context: &Context) -> SqlResult<Option<String>> {
     match printed_as(name, OidKind::Type, context)? {
         // It may be a spelling that we lack, such as `bit(3)` or `mood ARRAY`.
         None if !is_plain_name(name) && !compares(name) => Err(SqlError::unsupported("this spelling of a regtype")),
+        None if name.trim().eq_ignore_ascii_case("nchar") => Err(SqlError::unsupported("this spelling of a regtype")),
         None => Ok(TYPES.find(&parse_name(name)?, context)?.map(|(_, oid)| oid)),
         found => Ok(found),
     }

@@ -139,11 +139,16 @@ impl<'a> Question<'a> {
             .transpose()
     }
 
-    /// [`Question::grants`], for an answer that rests on those in this system table.
-    fn grants_in(&self, table: &str, are_marked: bool) -> SqlResult<Option<(RoleId, &Roles, Arc<Grants>)>> {
+    /// [`Question::grants`], for an answer that rests on those in this system table, of one `object` or of all.
+    fn grants_in(
+        &self,
+        table: &str,
+        object: Option<u32>,
+        are_marked: bool,
+    ) -> SqlResult<Option<(RoleId, &Roles, Arc<Grants>)>> {
         let grants = self.grants()?;
         if grants.is_some() {
-            self.catalog()?.note_grants(table, are_marked, self.a.context);
+            self.catalog()?.note_grants(table, object, are_marked, self.a.context);
         }
         Ok(grants)
     }
@@ -234,12 +239,16 @@ fn on_relation(q: &Question<'_>, wanted: Privileges, counts: impl Fn(i16) -> boo
         }
     }
     let are_marked = wanted == Privileges::of_letters("r") && is_replicated()?;
-    q.grants_in("pg_attribute", are_marked)?;
-    let Some((role, roles, grants)) = &q.grants_in("pg_class", are_marked)? else {
+    q.grants_in("pg_attribute", Some(oid), are_marked)?;
+    let Some((role, roles, grants)) = &q.grants_in("pg_class", Some(oid), are_marked)? else {
         return Ok(Some(q.by_access(wanted)));
     };
     let is_gone = grants.on_relation(roles, *role, oid).is_none();
     let oid = if is_gone { present_oid(q, &name)?.unwrap_or(oid) } else { oid };
+    if is_gone {
+        q.grants_in("pg_attribute", Some(oid), are_marked)?;
+        q.grants_in("pg_class", Some(oid), are_marked)?;
+    }
     let on_a_column = || grants.columns_with(roles, *role, oid, wanted).into_iter().any(&counts);
     Ok(grants.on_relation(roles, *role, oid).map(|whole| whole.has_any(wanted) || on_a_column()))
 }
@@ -271,7 +280,7 @@ fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
     if !is_sequence(oid, context)? {
         return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a sequence", name.table)));
     }
-    Ok(match &q.grants_in("pg_class", false)? {
+    Ok(match &q.grants_in("pg_class", Some(oid), false)? {
         Some((role, roles, grants)) => grants.on_relation(roles, *role, oid).map(|it| it.has_any(wanted)),
         // Were this false for one who reads everything, `pg_sequences` would show NULL for a value, and not refuse.
         None => Some(context.session.user.tables.is_none()),
@@ -280,7 +289,7 @@ fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
 
 fn on_schema(q: Question<'_>) -> SqlResult<Option<bool>> {
     let wanted = q.wanted("UC")?;
-    let in_force = q.grants_in("pg_namespace", wanted == Privileges::of_letters("U"))?;
+    let in_force = q.grants_in("pg_namespace", None, wanted == Privileges::of_letters("U"))?;
     let Some((role, roles, grants)) = &in_force else { return Ok(Some(q.by_access(wanted))) };
     let privileges = match q.name() {
         Some(name) => Some(grants.on_schema(roles, *role, name).ok_or_else(|| undefined("schema", name))?),

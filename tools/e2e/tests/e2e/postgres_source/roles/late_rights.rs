@@ -1,5 +1,7 @@
 //! What the stream does not mark, such as a grant on a database, still decides in commit order which rows a role sees.
 
+use std::time::Duration;
+
 use crate::harness::{sql, wait_for};
 use crate::postgres_source::Trio;
 use crate::postgres_source::right_or_refused::try_sql;
@@ -76,4 +78,38 @@ async fn the_record_of_statements_is_closed_under_every_name() {
             sql(&superuser, &query).await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_policy_that_asks_for_a_grant_answers_while_other_tables_change() {
+    let trio = Trio::start(
+        "CREATE ROLE ann LOGIN; CREATE TABLE staging (id int PRIMARY KEY); CREATE TABLE events (id serial PRIMARY KEY);
+         CREATE TABLE posts (id int PRIMARY KEY); INSERT INTO posts VALUES (1); GRANT SELECT, INSERT ON posts TO ann;
+         ALTER TABLE posts ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY editors ON posts USING (has_table_privilege('posts', 'INSERT'))",
+    )
+    .await;
+    trio.catch_up(&trio.replica).await;
+    let ann = trio.replica_as("ann").await;
+    let posts = async || wait_for("an answer", async || try_sql(&ann, "SELECT id FROM posts").await.ok()).await;
+    let job = async {
+        loop {
+            trio.run("TRUNCATE staging").await;
+            for _ in 0..20 {
+                trio.run("INSERT INTO events DEFAULT VALUES").await;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+    };
+    let reader = async {
+        for _ in 0..3 {
+            trio.catch_up(&trio.replica).await;
+            assert_eq!(posts().await, ["1"]);
+        }
+        trio.run("REVOKE INSERT ON posts FROM ann").await;
+        trio.run("INSERT INTO posts VALUES (2)").await;
+        trio.catch_up(&trio.replica).await;
+        assert_eq!(posts().await, [""; 0]);
+    };
+    tokio::select! { () = reader => {}, () = job => {} }
 }

@@ -1,6 +1,7 @@
 //! No error that only a replica has steers a function's answer, or passes for the source's.
 
 use super::Login;
+use crate::harness::{Shows, expect_failure};
 use crate::postgres_source::Trio;
 
 const READINGS: &str = "CREATE TABLE readings (id int PRIMARY KEY, reading text);
@@ -258,4 +259,11 @@ async fn everyday_forms_of_lists_tenants_and_searches_run() {
         "SELECT search('cat')",
     ];
     assert_alike(&functions, &everyday, &[]).await;
+}
+
+#[tokio::test]
+async fn no_handler_catches_the_error_of_a_later_row_of_a_set() {
+    let functions = [guarded("first_item", "SELECT unnest(string_to_array(it, ','))::int INTO n")];
+    let promise = assert_alike(&functions, &[], &["SELECT first_item('7,guest')"]);
+    expect_failure("handler-catches-a-later-row-of-a-set", Shows::Saying(r#"gave Ok(["-1"])"#), promise).await;
 }
