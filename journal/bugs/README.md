@@ -240,6 +240,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Guarded expressions failed, with an error that blamed the data](guarded-expressions-fail.md)
 - Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](handler-around-return-query-catches-nothing.md)
 - Fixed: [A handler caught the error of a date that the source reads](handler-catches-a-date-that-the-source-reads.md)
+- **Open:** [A handler catches the error of a set's later row, which the source never makes](handler-catches-a-later-row-of-a-set.md)
 - Fixed: [A handler caught the error of a row that the source skips](handler-catches-a-row-that-the-source-skips.md)
 - Fixed: [A handler caught an error in an operand that the source never computes](handler-catches-an-error-that-the-source-folds-away.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
@@ -1027,6 +1028,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
 - Fixed: [Valid calls of listed functions were blamed as mistakes](listed-functions-blame-valid-calls.md)
 - **Open:** [A `%TYPE` variable is refused if a replica cannot run its domain's check](percent-type-of-a-domain-is-newly-refused.md)
+- Fixed: [A policy that asks for a grant never answered while another table was truncated](policy-never-answers-beside-a-truncating-job.md)
 - **Open:** [A prepared statement is denied its type's schema after `SET ROLE`](prepared-statement-loses-its-schema-at-set-role.md)
 - **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](removed-left-join-runs-its-calls.md)
 - **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](revoked-column-is-denied-in-a-subquery-that-drops-it.md)
