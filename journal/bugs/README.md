@@ -628,6 +628,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function with its table's name took a column for its parameter](standard-body-takes-a-column-for-its-parameter.md)
 - Fixed: [A standby decoder was counted among the replicas that had called](standby-decoder-counts-as-a-replica.md)
 - Fixed: [A standby decoder with other flags sent excluded columns and tables](standby-decoder-sends-excluded-columns.md)
+- Fixed: [A store that was moved aside stayed for good beside a table that is set aside](store-that-was-moved-aside-stays-beside-a-set-aside-table.md)
 - Fixed: [A table that took an excluded name and gave it up again, while no decoder ran, was replicated](table-renamed-unseen-escapes-its-exclusion.md)
 - Fixed: [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](table-that-leaves-no-trace-escapes-its-exclusion.md)
 - Fixed: [The defaults, checks and comments of excluded things reached replicas](texts-of-excluded-things-reach-replicas.md)
