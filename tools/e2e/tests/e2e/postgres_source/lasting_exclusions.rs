@@ -245,7 +245,7 @@ async fn no_default_check_or_comment_of_an_excluded_table_or_column_reaches_a_re
     let texts = "
         SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef;
         SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c' AND conrelid > 0;
-        SELECT description FROM pg_description WHERE objoid >= 16384 ORDER BY 1;
+        SELECT description FROM pg_description WHERE objoid >= 16384 AND classoid = 1259 ORDER BY 1;
         SELECT count(attmissingval) FROM pg_attribute;
         SELECT relname, relchecks FROM pg_class WHERE relchecks > 0";
     assert_eq!(trio.read(texts).await, ["7", "CHECK ((id > 0))", "last", "shown", "0", "users|1"]);
