@@ -31,7 +31,7 @@ use tracing::warn;
 use super::hosts::{self, ANSWER_TIMEOUT, Occupant, WATCH_PERIOD};
 use super::{Connection, check_pin};
 use crate::rate_limit::RateLimit;
-use crate::{Interruption, Result, Source};
+use crate::{Interruption, Result, Seen, Source};
 
 const LOGIN_PERIOD: Duration = Duration::from_secs(1);
 /// The time between the beginnings of two logins to one host, however many clients wait.
@@ -99,21 +99,21 @@ impl PromotionWatch {
             |host: &Server| Looks { name: host.to_string(), cleared_at: None, failure: None, is_replaced: false };
         self.looks
             .send_replace(Some(SessionLooks { began: Instant::now(), hosts: hosts.iter().map(unseen).collect() }));
-        let watch = move |(place, host)| Box::pin(self.watch(source, place, host, ours));
+        let watch = move |(place, host)| Box::pin(self.watch(&source.seen, place, host, ours));
         async move { select_all(hosts.into_iter().enumerate().map(watch)).await.0 }
     }
 
-    async fn watch(&self, source: &Source, place: usize, host: Server, ours: u32) -> Result<Infallible> {
+    async fn watch(&self, seen: &Seen, place: usize, host: Server, ours: u32) -> Result<Infallible> {
         let is_own = place == 0;
-        if !is_own && hosts::is_replaced(&host, &source.seen, ours).await {
+        if !is_own && hosts::is_replaced(&host, seen, ours).await {
             self.note(place, |looks| looks.is_replaced = true);
         }
         let check = |occupant: &Occupant| {
-            source.seen.note_occupant(&host, occupant);
+            seen.note_occupant(&host, occupant);
             match occupant.timeline {
                 _ if is_own => check_pin(&host, &occupant.start),
                 Some(later) if later > ours => {
-                    source.seen.note_timeline(Some(later));
+                    seen.note_timeline(Some(later));
                     Err(Interruption::Reconnect(format!("{host} has been promoted")))
                 }
                 _ => Ok(()),
@@ -209,6 +209,8 @@ impl Looks {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -224,5 +226,21 @@ mod tests {
         assert_eq!(passes([host(Some(asked), false), host(None, false)]), [false, true]);
         assert_eq!(passes([host(Some(asked), false), host(None, true)]), [true, true]);
         assert_eq!(passes([host(None, false), host(Some(asked), false)]), [false, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_watch_logs_in_as_soon_as_it_begins() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server: Server = format!("postgres://nobody@{}/none", listener.local_addr().unwrap()).parse().unwrap();
+        // The clock stands still while a blocking task runs, so no period can end.
+        let accepting = tokio::task::spawn_blocking(move || {
+            listener.set_nonblocking(true).unwrap();
+            (0..60_000).any(|_| listener.accept().inspect_err(|_| std::thread::sleep(Duration::from_millis(1))).is_ok())
+        });
+        let (watch, seen) = (PromotionWatch::default(), Seen::default());
+        tokio::select! {
+            has_accepted = accepting => assert!(has_accepted.unwrap(), "the watch waits for its period"),
+            _ = watch.watch(&seen, 0, server, 1) => panic!("the watch has ended"),
+        }
     }
 }

@@ -42,6 +42,13 @@ async fn so_it_is_after_a_count_if_pg_surgery_has_come_and_gone_unseen() {
 }
 
 #[tokio::test]
+async fn so_it_is_under_a_running_decoder() {
+    let trio = before_surgery().await;
+    trio.run(&format!("{SURGERY}; DROP EXTENSION pg_surgery")).await;
+    assert_comes_to_agree(&trio, "orders").await;
+}
+
+#[tokio::test]
 async fn and_in_a_table_with_no_key_too() {
     let trio = before_surgery().await;
     trio.run("ALTER TABLE orders REPLICA IDENTITY FULL, DROP CONSTRAINT orders_pkey").await;

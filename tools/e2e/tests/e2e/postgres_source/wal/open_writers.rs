@@ -75,6 +75,19 @@ async fn an_update_from_before_a_key_was_valid_again_is_left_to_the_copy() {
     }
 }
 
+#[tokio::test]
+async fn so_is_one_from_while_a_followed_key_was_invalid() {
+    let trio = Trio::following(&format!("{ORDERS} INSERT INTO orders VALUES (1), (2)")).await;
+    let set_valid = |it| format!("UPDATE pg_index SET indisvalid = {it} WHERE indrelid = 'orders'::regclass");
+    trio.run(&set_valid(false)).await;
+    trio.assert_returns("orders").await;
+    let writer = trio.begin("UPDATE orders SET id = 3 WHERE id = 1").await;
+    trio.run(&set_valid(true)).await;
+    trio.catch_up(&trio.replica).await;
+    sql(&writer, "COMMIT").await;
+    trio.assert_returns("orders").await;
+}
+
 /// `ALTER TYPE` does not wait for those who write a table that has the type.
 #[tokio::test]
 async fn a_table_is_not_taken_for_empty_once_an_open_load_has_sent_rows_to_it() {
