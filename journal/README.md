@@ -394,6 +394,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [523](523-after-the-fourth-fixes.md) After the fourth fixes
 - [613](613-changed-tests-reviewed-again.md) The tests, promises and formats that changed since `6b3d3177`, reviewed
 - [622](622-the-first-speed-work-measured.md) The first speed work, measured
+- [760](760-changed-tests-reviewed.md) Tests that the fixes changed, reviewed
+- [761](761-failures-in-whole-runs.md) Failures in the whole runs of version 0.2.0, and their causes
+- [762](762-open-bugs-with-no-test.md) Open bugs that still have no expected failure
 
 ## Accounts
 

@@ -1,0 +1,18 @@
+# Failures in the whole runs of version 0.2.0, and their causes
+
+- **Topic:** Testing
+
+| Run | Test | Cause | What was done |
+|---|---|---|---|
+| `1b3ebde0`, `make test` | None in 56 | It was ended by hand after three minutes. One failure was already known, and the longest tests come first, so the short ones would have told too late | Its programs were run again with the short tests first |
+| `1b3ebde0`, at a load of 120 to 140: 3,662 passed, 4 failed | `an_excluded_column_that_a_job_adds_and_fills_reaches_no_file`, on both front ends | The product. It refused every new excluded name that matched no column | It refuses only one that is a letter or two from a column |
+| | `a_statement_that_is_hard_to_parse_is_refused` | The product. A new bound on a type's name gave another error | The product was mended |
+| | `a_short_plan_that_is_too_long_or_fails_starts_again_as_a_report` | **By reading; not reproduced** in 9 runs and 50 tries. Its table's copy ended within the second of its `EXPLAIN`. A statement that meets a copy in the first planner and none in the second is planned as a report, with a right answer | Tests of plans wait until no table is being copied. A first repair threw one plan away, which [the review](760-changed-tests-reviewed.md) found laxer |
+| One of some modules, at a load of 100 | `a_decoder_and_its_replica_go_on_from_each_sample`: "an open job shows" | **By reading; not reproduced** in 6 runs, and its logs were lost. The test took the decoder's position before that had released its log, and so could stop the replica early. The assertion also fails if the last migration is missing | It waits until the decoder has released all that it holds. If it recurs, treat it as a wrong answer |
+| `05e869a7` | Tests of `pg_dump` | The product. A fix had refused `pg_options_to_table` | That part of it was reverted |
+
+Each test now has a session of its own, so that Linux's autogroups give its nodes a share of the processors beside PostgreSQL's. Under a load of 120 to 140 one test in 3,666 then failed
+by chance. That is one run, and no proof. A failing test's whole logs are kept, and a run ends with each failure's first lines.
+
+Of the six laxer tests in the review, four are restored: the watch's first login, the plans, `pg_surgery` under a running decoder, and the key that was invalid while followed.
+Two are not: the slow view's test takes a cancelled batch too, and the narrowed copy's test has lost one order of events.
