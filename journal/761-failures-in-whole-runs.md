@@ -9,7 +9,7 @@
 | | `a_statement_that_is_hard_to_parse_is_refused` | The product. A new bound on a type's name gave another error | The product was mended |
 | | `a_short_plan_that_is_too_long_or_fails_starts_again_as_a_report` | **By reading; not reproduced** in 9 runs and 50 tries. Its table's copy ended within the second of its `EXPLAIN`. A statement that meets a copy in the first planner and none in the second is planned as a report, with a right answer | Tests of plans wait until no table is being copied. A first repair threw one plan away, which [the review](760-changed-tests-reviewed.md) found laxer |
 | One of some modules, at a load of 100 | `a_decoder_and_its_replica_go_on_from_each_sample`: "an open job shows" | **By reading; not reproduced** in 6 runs, and its logs were lost. The test took the decoder's position before that had released its log, and so could stop the replica early. The assertion also fails if the last migration is missing | It waits until the decoder has released all that it holds. If it recurs, treat it as a wrong answer |
-| `05e869a7` | Tests of `pg_dump` | The product. A fix had refused `pg_options_to_table` | That part of it was reverted |
+| `05e869a7`, `make test`, ended by hand after five minutes since the mend was ready | Tests of `pg_dump` | The product. A fix had refused `pg_options_to_table` | That part of it was reverted |
 
 Each test now has a session of its own, so that Linux's autogroups give its nodes a share of the processors beside PostgreSQL's. Under a load of 120 to 140 one test in 3,666 then failed
 by chance. That is one run, and no proof. A failing test's whole logs are kept, and a run ends with each failure's first lines.

@@ -1,76 +1,64 @@
 # Status
 
-`abb8536d` has passed a whole run: 3,471 tests and the lints. [523](523-after-the-fourth-fixes.md) has the fixes between `794afb5a` and the speed work, with what they left and cost.
-**Of the third target, no line is shown in full.**
+Version 0.2.0, with formats 11, mends bugs of `d86555c7`. [523](523-after-the-fourth-fixes.md) has earlier fixes, and [622](622-the-first-speed-work-measured.md) the last figures of speed, which have not been taken again.
+No target of speed has been worked on. The whole night behind PostgreSQL has not been run.
 
-| Goal | Target | `794afb5a` | Now | Entry |
-|---|--:|--:|--:|---|
-| Fresh after a fault, s | 2.5 | 3 to 8, then refusals | 1.9 at worst in six faults; 13 to 15 with three runs on one disk | [623](623-faults-at-peak.md) |
-| Draining, times a standby | 5, and 3 on each | 0.94 to 1.06 | 2.2 to 2.3; `jsonb` 0.9 | [622](622-the-first-speed-work-measured.md) |
-| Your own write, ms | 3 | 103 | 4.8 to 6.3 | 622 |
-| Steady awkward reads, times a standby's time | 1.3 | 7.1 to 8.9 | 3.4 | 622 |
-| Reads during events; the worst kind | 2; 10 | 7; 1,325 | 5.1; 661 | 622 |
-| Short queries, times a standby's rate | 1.5 | 1.31 to 1.46 | **1.25 to 1.33** | 622 |
-| The whole night's worst lag, s; one run, before the speed work | 1 | | 1.47; 0.32 on eleven of twelve | [525](525-where-the-time-goes.md) |
-| `make test` when warm, minutes | 12 | 35 | 13.5, and 3.5 to build what changed | |
+## The worst that is open
 
-`docs/performance.md` does not have these figures yet. The night has not been run since the speed work, nor has the main job behind PostgreSQL, or `make demo`.
+1. **A fix has caused [a stall](bugs/table-starves-beside-overlapping-jobs-and-migrations.md).** With `pgoutput`, a table never answers while overlapping jobs write it and roll back savepoints, and it is migrated every few seconds.
+   `d86555c7` answered, and could lose rows in silence, so the fix stays. Asking for whole transactions after two doubts in a row has not been tried.
+2. **The net under `pgoutput` is not built.** [700](700-when-pgoutput-cannot-be-trusted.md) says why the count cannot carry a digest, and lists five more ways to lose rows, known by reading.
+3. Stalls beside hundreds of open jobs, full disks, and bad sectors: [762](762-open-bugs-with-no-test.md). These have no expected failure yet, which they should.
 
-## What is there, and what is left
+91 bugs are open with [an expected failure](bugs/README.md), from 82. The rise is of bugs that were known or newly found, and now have their tests.
 
-| Goal | There | Left |
+## Mended, and left
+
+| Area | Mended | Left |
 |---|---|---|
-| Bugs (530) | Both bugs of `CLUSTER`, the eight that our fixes caused, `verify` through the planner, the false warning of lost commits | A repeated key is only bounded. `lapses.rs` stays. Most harm to the source. The three other bugs that 523 names |
-| Tests and layout | One queue; `sql` as four crates, with a largest cycle of 13 | Twelve minutes, three clean runs in a row, pause points, the time from an edit to a result |
-| Faults (520, 540, 541, 551, 552) | A checkpoint of the catalog, a mirror that resumes, copies beside open writers, a slot that outruns a transaction | Queries of the catalog within 1 s, and none refused in an outage. The hot standby, deleting the fallback to polling, the catalog within the budgets, `REPACK`, the hour-long runs |
-| Throughput (560, 561, 570) | Workers on slices of the WAL, packers, scalars with no `Value`, waits by an immediate probe | `jsonb` and arrays, stagers by cores, long values, the bound on rows in RocksDB. The changed parsers were not fuzzed |
-| Reads (571, 580, 581, 590 to 592) | Long reads give way, plans outlast DDL, indexes of text, trigrams, ranges and BRIN, intersections, `INCLUDE` | Wide rows, a swapped table, busy sequences, loops by index in reports, sorted fetches. Background work does not give way to the applier |
-| Statements (600 to 602) | Their record, `source check --queries`, the whole text parser, monitors, an operator's certificate, `pg_dump -j` | Forwarding is a design. No unseen application was tried. The record's cost is not isolated |
-| Managed services (553) | Fewer refusals with `pgoutput`; warnings of a cap | All else. A start while the source is away was built and taken back, since it broke promise 6 |
-| Scale (550) | Donors stay known, first replicas take the stream, a full disk fails `/health` | All else. A way out of a full disk was built and taken back, since reads stopped meanwhile |
-| A whole server | | Not begun |
+| `pgoutput` ([700](700-when-pgoutput-cannot-be-trusted.md)) | Ten ways to lose rows by stale caches, and six more that were found meanwhile. The random migrations have failing savepoints, reconnections and types, on five releases | The two above |
+| Counts ([723](723-counts-in-the-background.md)) | A count after any write, and once for each table after the upgrade. Most rows that `CLUSTER` or `pg_surgery` lose. A key that returns beside a grant | Tables with no key, with `pgoutput`. A repeated key until the next count. An unknown extension is looked for only as a copy begins |
+| Disks ([710](710-files-that-must-agree.md), [711](711-waiting-for-a-known-follower.md)) | Old catalog and control files, a store that does not open, a restore with no checkpoint, lost folders, the advisory lock | Old voters are only narrowed. Unreadable files are tested only for a replica's. The doubt about sequences was changed, and never reproduced |
+| Exclusions | A narrowed copy's race, defaults, checks and comments, `--salvage`, a slip in a bare name, whole rows in functions | No forced compaction. Names, indexes, triggers and policies reach replicas. Triggers' copies, unseen renames, and streams from the first release |
+| Failovers ([720](720-one-check-for-every-position.md) to [722](722-standbys-that-the-url-does-not-name.md)) | One check for every position. Receipts count only on our history. Standbys behind one address are awaited | A server that the URL does not lead to. Lost commits while no decoder is heard, and stopped clocks: 722 has the arguments, and nothing was built |
+| Functions and rights ([730](730-which-errors-a-handler-catches.md), [731](731-confirming-the-mirror.md), [750](750-arrays-in-loops.md)) | Handlers catch only the source's errors. `reg` types, short string types, domains and whole rows. What a policy reads. Long names of types | Logins and login triggers follow within seconds. Prepared statements beside a new table, edited stop words, polling loops, invalid statements, and three placeholders were not tried |
+| Tools | Only a node's own user gets in without credentials. `--dir`, poolers, scripts for psql, dumps, old stored forms, RSA-PSS, a removed voter | The HTTP port is open, and `sslmode=prefer` checks nothing |
+| Open jobs ([740](740-a-links-own-delay.md), [741](741-a-job-costs-only-its-own-tables.md)) | Jitter. A capped slot outlives open jobs, and one that cannot resume costs its own tables | Bookmarks are not incremental. A relay that starves its jobs is not left. No thin link's p99 was measured. Loops over all jobs, and decoders that oust each other |
+| Indexes | One id, and timeouts while a query builds one | |
+| Releases and tests ([761](761-failures-in-whole-runs.md)) | Format 10 has samples. Each release has a version. The runner's last line. No marker takes any failure | `make upgrade` from the three oldest releases. Older loosened tests, and the markers of races, were not gone through |
 
-Two branches are unfinished. `pages` gives the row executor windows, variances, percentiles, grouping sets and set operations, and orders joins by their values. It passed about 380 end-to-end tests, and
-has had no unit tests, no tests of memory and none with `pgoutput`. `apply` [seals a backlog](572-a-backlog-is-sealed.md), which saves processor time and was slower by the clock.
+## What the fixes cost
 
-## Bugs
+- `WAIT FOR LSN` and `max_staleness` fail while a host of the URL is silent or refuses the decoder. With two hosts a wait took 15 to 29 ms, from 7 to 11. Those are quick builds on an overloaded machine.
+- Behind one address, a slow standby sets the replicas' lag, up to 5 s. Beside a healthy one, lag went from 4.2 to 5.1 ms to 5.8 to 6.2.
+- A statement that reads both tables and some parts of the catalog waits about a second while the source is written to, and fails after 60 s with no decoder. The decoder adds a query and a small commit each second.
+- More errors beneath a handler, and a few rare forms, are `0A000`.
+- With `pgoutput`, more copies beside rolled-back savepoints, and a count in the background after each rewrite or `TRUNCATE`. Of 54 migrations 44 still flow and 7 copy one table, as before, measured before those counts were added.
+- The slot may hold 11/16 of its cap, from half. A steady long link is 95% used, from 97%.
+- Voters with no leader wait up to 30 s for a decoder that they have had. A frame has 11 more bytes.
 
-**82 are open with [an expected failure](bugs/README.md),** from 100 at `794afb5a`.
+## Searches
 
-**The worst.** [A repeated key is folded until the next count](bugs/repeated-key-is-folded-until-the-next-count.md). These have no expected failure, which they should:
+All were model-run, by models that wrote none of the code.
 
-- With `pgoutput`, a table with no key keeps rows that `CLUSTER` lost, if the same transaction drops that index (616).
-- At 50,000 tables the first copy did not end, in a quick build on a crowded machine. Two mitigations have no test (541).
-- A capped slot can still be lost, if `source recopy` names a table that an open job has written (616).
-- Text search does not notice edits of the source's stop words or accents. An aggregate within the `FILTER` of a window is answered, where PostgreSQL rejects it. 620 lists six small differences.
+| Of | Part | Finds | Caused by our fixes | Still open |
+|---|---|--:|--:|--:|
+| `d86555c7` | The promises, under faults | 5 | | 2 |
+| `d86555c7` | The core behind `pgoutput` | 6 | | 0 |
+| `d86555c7` | Clients | 15 | | 0 |
+| The fixes | Tools, admission and indexes | 5 | 4 | 0 |
+| The fixes | The core | 4 | 2 | 1 |
+| The fixes | Disks and SQL | 6 | 4 | 1 |
 
-Those who wrote none of the work found six faults in it, which are mended: a wrong count by an index with `INCLUDE`, an index on a float's text that missed rows, a count in `pg_stat_statements` that told of hidden rows,
-a row that stayed after `CLUSTER`, cursors that did not wait for a partition, and a landmark that could come late. The last was found by reading, and no test forces it.
+The check of promises recorded 12 runs, with 88,850 commits and 288 faults, and found no lost row or wrong answer. Four runs with 100 to 200 open jobs did not catch up in 70 s. It also took the first 38 of the 112 promises
+that the last check had not reached, up to those on exclusions: 23 were kept, 8 kept in part, 6 broken by its finds, and one barely judged.
 
-## Tests
+**No one else has tried** what was merged after `1b3ebde0`: the mends of those last three searches' finds, the counts in the background, the later work on exclusions and old voters, and the fixes of arrays and whole rows.
 
-| Whole run | Machine | Minutes | Result |
-|---|---|--:|---|
-| `6b3d3177` | Beside builds | 19.5 | Passed |
-| `cc1c2f72` | Load 130 to 230 | 33 | Two tests failed: one by a race, and one that a change had outdated. Its second front end was ended by hand |
-| `54e2e7fa` | Load 120 to 140 | 23 | Ten runs failed, of three causes, none by chance: an outdated fixture, a stale index, a grant that `source check` did not ask for |
-| `abb8536d` | Idle | 17 | Passed |
+## Tests that were changed
 
-Of the last eight whole runs, four had a failure by chance, so there are probably more such tests. Under a load of 200, `formats::upgrade::behind_pgoutput` and `a_node_with_a_foreign_certificate…` each failed once. Neither is traced.
+[760](760-changed-tests-reviewed.md) is an independent, model-run review. It found six laxer tests, of which four are restored. **Two are still laxer:** `a_view_that_is_slow_to_print_gives_way_to_a_migration`, and
+`a_copy_loses_an_excluded_column_that_has_taken_a_dropped_ones_name`. Three tests were changed after they had failed: that of the slow view, the tests of plans, and that of the samples. [761](761-failures-in-whole-runs.md) has the causes,
+which are all by reading. Nobody has reviewed the last form of the latter two, which only wait longer before they assert. Several new tests were not seen failing on the old code, mostly those of open jobs and of exclusions.
 
-**Tests that were changed after they failed.** [613](613-changed-tests-reviewed-again.md) is an independent, model-run review of the older ones among them.
-
-- As strict: the new label's test, whose race is now traced; the landmark's; the held probe; four that hold a copy by a lock; two with one more wait; the fixture of seven unit tests.
-- **Laxer:** `a_fresh_copy_that_ends_amid_migrations…` no longer shows freshness during endless DDL. `one_replica_may_skip…` no longer checks the reason. The replay's model bears a partial row until it shows. Those that 523 lists are as they were, but for `CLUSTER`.
-- New tests that their authors narrowed, and that nobody else has checked: the mirror's asks again after `55006`; that of probes no longer expects `pg_ls_waldir()` to be denied; those of text search,
-  inverted indexes, floats and login triggers leave out forms that replicas refuse; `kept_plans` opens a new session for each step; that of hidden counts waits for its view.
-
-## Promises
-
-A model-run check recorded clients on `abb8536d`: eleven runs of five minutes, with 323,927 commits and 709 faults, behind PostgreSQL 15 and 18 and the built-in primary. It found no wrong answer, lost commit or panic.
-The runs judge about 37 of 129 promises, several in part.
-
-**Whether the source is harmed is undecided.** Four `CLUSTER`s or `VACUUM FULL`s failed there with "missing chunk", in 129,000 commits, which is the symptom of [an open bug](bugs/copy-can-fail-a-vacuum-full.md).
-With `794afb5a` none did in 102,000, under less load, and with no Freshet one in 82,000. One more flag was the judge's: PostgreSQL too shows a `GRANT` that is newer than the snapshot.
-
-The five tests of `formats::upgrade` pass from `794afb5a`. `make upgrade` was not run from the two older releases, and format 10 has no samples.
+Two branches of speed work are still parked in the history, as `45fa12ee` and `0fc529f5`.

@@ -465,6 +465,7 @@ async fn a_table_answers_beside_overlapping_jobs_that_write_it_and_its_repeated_
         sql(&reader, "SET statement_timeout = '1s'").await;
         is_answered |= round > 2 && rows_or_refusal(&reader, "SELECT count(*) FROM moods").await.is_ok();
     }
-    let (bug, failure) = ("table-starves-beside-overlapping-jobs-and-migrations", "the table has never answered");
-    expect_failure(bug, Shows::SometimesSaying(failure), async { assert!(is_answered, "{failure}") }).await;
+    let promise = async { assert!(is_answered, "the table has never answered") };
+    let shows = Shows::SometimesSaying("never answered");
+    expect_failure("table-starves-beside-overlapping-jobs-and-migrations", shows, promise).await;
 }
