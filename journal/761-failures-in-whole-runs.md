@@ -10,6 +10,10 @@
 | | `a_short_plan_that_is_too_long_or_fails_starts_again_as_a_report` | **By reading; not reproduced** in 9 runs and 50 tries. Its table's copy ended within the second of its `EXPLAIN`. A statement that meets a copy in the first planner and none in the second is planned as a report, with a right answer | Tests of plans wait until no table is being copied. A first repair threw one plan away, which [the review](760-changed-tests-reviewed.md) found laxer |
 | One of some modules, at a load of 100 | `a_decoder_and_its_replica_go_on_from_each_sample`: "an open job shows" | **By reading; not reproduced** in 6 runs, and its logs were lost. The test took the decoder's position before that had released its log, and so could stop the replica early. The assertion also fails if the last migration is missing | It waits until the decoder has released all that it holds. If it recurs, treat it as a wrong answer |
 | `05e869a7`, `make test`, ended by hand after five minutes since the mend was ready | Tests of `pg_dump` | The product. A fix had refused `pg_options_to_table` | That part of it was reverted |
+| The programs of `05e869a7`, short tests first | More tests of `pg_dump`, and one of `pg_options_to_table` | The same | The same |
+| | `no_default_check_or_comment_of_an_excluded_table_or_column_reaches_a_replica`, with `pgoutput` | The new test. It also listed the comment of the decoder's own publication | It lists the comments of tables and columns |
+| | `a_search_that_replicas_answer_is_not_listed_as_refused` | Another fix had mended its form of the bug | That form must now pass, and the marker has a form that is still open |
+| `f0e31fec`, `make test` | None | It was ended by hand as its build ended, since it had that marker | |
 
 Each test now has a session of its own, so that Linux's autogroups give its nodes a share of the processors beside PostgreSQL's. Under a load of 120 to 140 one test in 3,666 then failed
 by chance. That is one run, and no proof. A failing test's whole logs are kept, and a run ends with each failure's first lines.

@@ -155,10 +155,15 @@ async fn a_search_that_replicas_answer_is_not_listed_as_refused() {
     trio.assert_returns("orders").await;
     trio.postgres.restart_with("shared_preload_libraries=pg_stat_statements").await;
     trio.run("CREATE EXTENSION pg_stat_statements").await;
-    let search = "SELECT id FROM orders WHERE to_tsvector('english', note) @@ plainto_tsquery('english', 'dog')";
-    sql(&connect(&trio.postgres.url().replace("freshet@", "ann@")).await.unwrap(), search).await;
-    trio.read(search).await;
-    let report = String::from_utf8(check(&trio, &trio.postgres.url()).output().unwrap().stdout).unwrap();
+    let ann = connect(&trio.postgres.url().replace("freshet@", "ann@")).await.unwrap();
+    let report_after = async |search| {
+        sql(&ann, search).await;
+        trio.read(search).await;
+        String::from_utf8(check(&trio, &trio.postgres.url()).output().unwrap().stdout).unwrap()
+    };
+    let by_words = "SELECT id FROM orders WHERE to_tsvector('english', note) @@ plainto_tsquery('english', 'dog')";
+    assert_mentions(&report_after(by_words).await, &["accepts 1 of 1"]);
+    let report = report_after("SELECT id FROM orders WHERE to_jsonb(note) @? '$.a'").await;
     let promise = async { assert!(!report.contains("would refuse"), "{report}") };
-    expect_failure("query-check-lists-searches-that-replicas-answer", Shows::Saying("to_tsvector"), promise).await;
+    expect_failure("query-check-lists-searches-that-replicas-answer", Shows::Saying("@?"), promise).await;
 }
