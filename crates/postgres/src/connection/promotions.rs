@@ -238,6 +238,8 @@ mod tests {
             (0..60_000).any(|_| listener.accept().inspect_err(|_| std::thread::sleep(Duration::from_millis(1))).is_ok())
         });
         let (watch, seen) = (PromotionWatch::default(), Seen::default());
+        let unseen = Looks { name: server.to_string(), cleared_at: None, failure: None, is_replaced: false };
+        watch.looks.send_replace(Some(SessionLooks { began: Instant::now(), hosts: vec![unseen] }));
         tokio::select! {
             has_accepted = accepting => assert!(has_accepted.unwrap(), "the watch waits for its period"),
             _ = watch.watch(&seen, 0, server, 1) => panic!("the watch has ended"),
