@@ -14,6 +14,8 @@
 | | `no_default_check_or_comment_of_an_excluded_table_or_column_reaches_a_replica`, with `pgoutput` | The new test. It also listed the comment of the decoder's own publication | It lists the comments of tables and columns |
 | | `a_search_that_replicas_answer_is_not_listed_as_refused` | Another fix had mended its form of the bug | That form must now pass, and the marker has a form that is still open |
 | `f0e31fec`, `make test` | None | It was ended by hand as its build ended, since it had that marker | |
+| `21f1e76f`, `make test` on an idle machine | `a_watch_logs_in_as_soon_as_it_begins` | The test, which had been restored and not run. It began a watch with no session | Its set-up begins one. Its assertion is as it was |
+| | `the_grants_that_the_check_prints_are_all_that_a_decoder_needs` | The product. Two fixes call the source in new ways, and `source check` did not name those grants | It names them. The test is unchanged |
 
 Each test now has a session of its own, so that Linux's autogroups give its nodes a share of the processors beside PostgreSQL's. Under a load of 120 to 140 one test in 3,666 then failed
 by chance. That is one run, and no proof. A failing test's whole logs are kept, and a run ends with each failure's first lines.

@@ -60,6 +60,6 @@ that the last check had not reached, up to those on exclusions: 23 were kept, 8 
 [760](760-changed-tests-reviewed.md) is an independent, model-run review. It found six laxer tests, of which four are restored. **Two are still laxer:** `a_view_that_is_slow_to_print_gives_way_to_a_migration`, and
 `a_copy_loses_an_excluded_column_that_has_taken_a_dropped_ones_name`. Three tests were changed after they had failed: that of the slow view, the tests of plans, and that of the samples. [761](761-failures-in-whole-runs.md) has the causes,
 which are all by reading. Nobody has reviewed the last form of the latter two, which only wait longer before they assert.
-Two new tests were changed too: one that listed the publication's own comment, and an expected failure whose form had been mended. Several new tests were not seen failing on the old code, mostly those of open jobs and of exclusions.
+Three new tests were changed too: one that listed the publication's own comment, an expected failure whose form had been mended, and the set-up of a restored test. Several new tests were not seen failing on the old code, mostly those of open jobs and of exclusions.
 
 Two branches of speed work are still parked in the history, as `45fa12ee` and `0fc529f5`.

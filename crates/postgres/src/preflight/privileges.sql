@@ -22,9 +22,10 @@ WITH called (signature) AS (
         'pg_relation_is_updatable(', 'pg_get_statisticsobjdef(', 'pg_get_statisticsobjdef_columns(',
         'pg_get_function_sqlbody(', 'pg_get_function_arg_default(', 'acldefault(', 'ts_token_type(oid', 'pg_sequence_last_value(',
         'has_sequence_privilege(', 'pg_get_keywords(', 'aclexplode(', 'has_any_column_privilege(', 'has_column_privilege(', 'has_function_privilege(',
-        'has_database_privilege(', 'has_schema_privilege(', 'has_table_privilege(', 'current_setting(', 'set_config('
+        'has_database_privilege(', 'has_language_privilege(', 'has_schema_privilege(', 'has_table_privilege(',
+        'current_setting(', 'set_config('
     ] || CASE WHEN $READS_WAL THEN ARRAY['pg_copy_physical_replication_slot(', 'pg_create_physical_replication_slot(']
-              ELSE ARRAY['pg_stat_get_replication_slot('] END
+              ELSE ARRAY['pg_stat_get_replication_slot(', 'pg_available_extensions(', 'pg_stat_get_tuples_inserted('] END
       || CASE WHEN NOT $READS_WAL AND EXISTS (SELECT FROM pg_database AS it WHERE datname = current_database()
                                               AND to_json(it) ->> 'dathasloginevt' = 'true')
               THEN ARRAY['pg_logical_slot_peek_binary_changes('] END
@@ -40,6 +41,7 @@ WITH called (signature) AS (
         'pg_timezone_names', 'pg_ts_config_map', 'pg_ts_dict', 'pg_ts_parser', 'pg_type', 'pg_stat_progress_cluster',
         'pg_stat_progress_create_index', 'pg_init_privs', 'pg_shdepend', 'pg_ts_template',
         CASE WHEN NOT $READS_WAL THEN 'pg_stat_replication_slots' END,
+        CASE WHEN NOT $READS_WAL THEN 'pg_available_extensions' END,
         CASE WHEN pg_is_in_recovery() THEN 'pg_stat_wal_receiver' END
     ])
 )
