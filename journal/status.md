@@ -12,6 +12,22 @@ No target of speed has been worked on. The whole night behind PostgreSQL has not
 
 91 bugs are open with [an expected failure](bugs/README.md), from 82. The rise is of bugs that were known or newly found, and now have their tests.
 
+## Checked on `68c2245f`
+
+`.ci/run` passed on an idle machine of 32 cores: 3,753 tests, in 18 minutes with the build. `freshet demo` passed, and so did the five tests of upgrades from `d86555c7`'s program.
+
+| Model-written outside cases | Kept | Runs |
+|---|--:|---|
+| Wrong answers, lost rows and leaks | 38 of 39 | Three: two on `21f1e76f`, which differs only in the grants that `source check` names |
+| Open jobs | 10 of 16 | One, on `21f1e76f` |
+| Stuck states and budgets | 4 of 11 | One |
+| The source and tools | 7 of 14 | One |
+
+The thirty-ninth, a store that cannot be read, is undecided as written: its replica runs as another user, whom a decoder now refuses without credentials. A copy with `--insecure` was kept in three runs of three.
+
+One run of four flat-out jobs over 8 million rows, behind PostgreSQL 18.7 with default settings, gave a worst lag of 812 ms and a usual one of 3.9. A physical standby gave 2,019 and 2.1.
+The source made only 7,204 and 4,896 of the 15,000 small transactions a second that were asked, and `d86555c7` was not run beside them, so this does not show what the fixes cost.
+
 ## Mended, and left
 
 | Area | Mended | Left |
