@@ -8,7 +8,7 @@ No target of speed has been worked on. The whole night behind PostgreSQL has not
 1. **A fix has caused [a stall](bugs/table-starves-beside-overlapping-jobs-and-migrations.md).** With `pgoutput`, a table never answers while overlapping jobs write it and roll back savepoints, and it is migrated every few seconds.
    `d86555c7` answered, and could lose rows in silence, so the fix stays. Asking for whole transactions after two doubts in a row has not been tried.
 2. **The net under `pgoutput` is not built.** [700](700-when-pgoutput-cannot-be-trusted.md) says why the count cannot carry a digest, and lists five more ways to lose rows, known by reading.
-3. Stalls beside hundreds of open jobs, full disks, and bad sectors: [762](762-open-bugs-with-no-test.md). These have no expected failure yet, which they should.
+3. A replica that starts may lack the commits of a standby that was promoted out of reach, which breaks the sixth guarantee. Stalls beside hundreds of open jobs, full disks, and bad sectors: [762](762-open-bugs-with-no-test.md). These have no expected failure yet, which they should.
 
 91 bugs are open with [an expected failure](bugs/README.md), from 82. The rise is of bugs that were known or newly found, and now have their tests.
 
@@ -51,7 +51,7 @@ The source made only 7,204 and 4,896 of the 15,000 small transactions a second t
 - More errors beneath a handler, and a few rare forms, are `0A000`.
 - With `pgoutput`, more copies beside rolled-back savepoints, and a count in the background after each rewrite or `TRUNCATE`. Of 54 migrations 44 still flow and 7 copy one table, as before, measured before those counts were added.
 - The slot may hold 11/16 of its cap, from half. A steady long link is 95% used, from 97%.
-- Voters with no leader wait up to 30 s for a decoder that they have had. A frame has 11 more bytes.
+- Voters with no leader wait up to 30 s for a decoder that they have had. That narrows the guarantee that losing a decoder delays no commit, when the voters have lost power too, and is still to be settled. A frame has 11 more bytes.
 
 ## Searches
 
