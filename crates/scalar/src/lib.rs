@@ -15,6 +15,7 @@ mod expr;
 mod functions;
 mod output_names;
 pub mod routines;
+mod statistics;
 mod stored_literals;
 pub mod walk;
 
@@ -33,8 +34,9 @@ pub use freshet_syntax::names::{
 pub use freshet_syntax::types::type_of;
 pub(crate) use functions::json_of_fields;
 pub use functions::{
-    Function, PolymorphicCall, SetColumn, Threshold, Volatility, frame_distance, frame_place, percentiles_among,
-    set_columns, with_regex_tree,
+    BRIEF_SERIES, Function, PolymorphicCall, SetColumn, Threshold, Volatility, frame_distance, frame_place,
+    percentiles_among, set_columns, with_regex_tree,
 };
 pub use output_names::{alias_name, output_name, output_name_given};
+pub use statistics::{Moments, Statistic};
 pub use stored_literals::StoredLiterals;

@@ -73,14 +73,17 @@ pub fn renumber_sets(expr: &mut Expr, offset: usize) {
 
 /// Replaces each column for which `replacement` has an expression. That is not looked into.
 pub fn substitute(expr: &mut Expr, replacement: &mut impl FnMut(usize) -> Option<Expr>) {
-    if let Expr::Column(slot) = *expr {
-        if let Some(value) = replacement(slot) {
-            *expr = value;
-        }
+    replace_parts(expr, &mut |part| if let Expr::Column(slot) = *part { replacement(slot) } else { None });
+}
+
+/// Replaces each outermost part for which `replacement` has an expression.
+pub fn replace_parts(expr: &mut Expr, replacement: &mut impl FnMut(&Expr) -> Option<Expr>) {
+    if let Some(value) = replacement(expr) {
+        *expr = value;
         return;
     }
     let operands: Vec<&mut Expr> = operands!(expr, iter_mut, mut);
-    operands.into_iter().for_each(|operand| substitute(operand, replacement));
+    operands.into_iter().for_each(|operand| replace_parts(operand, replacement));
 }
 
 /// How many nodes the expression has.

@@ -14,7 +14,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit, when};
 use freshet_sql::routines::{is_subquery, is_variable};
 use freshet_sql::scalar;
-use freshet_sql::scalar::Purpose;
+use freshet_sql::scalar::{Purpose, Statistic};
 use freshet_sql::syntax::walk;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
@@ -36,7 +36,7 @@ use crate::functions::collated_extreme::collated_extreme;
 use crate::functions::comparable::{comparable, sorts_as_stored};
 use crate::functions::exact::Fold;
 use crate::functions::extreme::extreme;
-use crate::functions::floats::Statistic;
+use crate::functions::floats::of_floats;
 use crate::functions::in_order::in_order;
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
 use crate::functions::pairs::Pairs;
@@ -281,7 +281,7 @@ impl Binder<'_> {
             return Ok(self.fold_in_order(function, args, if matches!(ty, Varchar(_)) { Text } else { ty }, &feed));
         }
         let floats = |binder: &mut Self, statistic: Statistic, ty| {
-            Ok(binder.fold_in_order(statistic.function(), vec![value.expr.clone()], ty, &feed))
+            Ok(binder.fold_in_order(of_floats(statistic), vec![value.expr.clone()], ty, &feed))
         };
         let of_sample = !name.ends_with("_pop");
         let extreme = || if name == "min" { min_max::min_udaf() } else { min_max::max_udaf() };
@@ -418,25 +418,12 @@ impl Binder<'_> {
             })
     }
 
-    /// (n Σx² − (Σx)²) / n (n − 1), or over n² for a whole population.
     fn exact_variance(&mut self, value: &Typed, population: bool, feed: &Feed) -> SqlResult<Typed> {
-        use Arithmetic::{Divide, Multiply, Subtract};
-        let square = self.arithmetic(value.clone(), Multiply, value.clone())?;
+        let square = self.arithmetic(value.clone(), Arithmetic::Multiply, value.clone())?;
         let n = self.fold(count::count_udaf(), vec![value.expr.clone()], Type::Int8, feed);
         let total = self.fold(Fold::Sum.function(), vec![value.expr.clone()], NUMERIC, feed);
         let squares = self.fold(Fold::Sum.function(), vec![square.expr], NUMERIC, feed);
-        let total = self.apply("with exact square", vec![total])?;
-        let int = |value: i64| Typed::new(lit(value), Type::Int8);
-        let lost = int(if population { 0 } else { 1 });
-        let (scaled, squared) =
-            (self.arithmetic(n.clone(), Multiply, squares)?, self.arithmetic(total.clone(), Multiply, total)?);
-        let freedom = self.arithmetic(n.clone(), Subtract, lost.clone())?;
-        let (above, below) =
-            (self.arithmetic(scaled, Subtract, squared)?, self.arithmetic(n.clone(), Multiply, freedom)?);
-        let (spread, none) = self.comparables(Purpose::Equality, above.clone(), int(0))?;
-        let (zero, variance) = (self.cast(int(0), NUMERIC)?, self.arithmetic(above, Divide, below)?.expr);
-        let variance = when(spread.eq(none), zero).otherwise(variance).explained()?;
-        Ok(Typed::new(when(n.expr.gt(lost.expr), variance).end().explained()?, NUMERIC))
+        self.apply("variance of", vec![n, total, squares, Typed::new(lit(!population), Type::Bool)])
     }
 
     /// For a function whose result depends on the order of its values.

@@ -2,6 +2,7 @@
 
 use datafusion::logical_expr::Expr;
 use freshet_sql::error::syntax_error;
+use freshet_sql::plan::clauses::grouping_sets;
 use freshet_sql::statement::check_width;
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, GroupByExpr};
@@ -89,33 +90,16 @@ impl Binder<'_> {
         };
         let mut keys = GroupKeys::none();
         let mut written = Vec::new();
-        for item in items {
-            let mut bind = |exprs: &[ast::Expr]| -> SqlResult<Vec<usize>> {
-                let indexes = exprs.iter().map(|expr| {
-                    let key = self.group_key(expr, outputs, &mut keys.named)?;
-                    keys.index_of(key)
-                });
-                let indexes = indexes.collect::<SqlResult<Vec<_>>>()?;
-                written.extend(indexes.iter().copied().zip(exprs.iter().cloned()));
-                Ok(indexes)
-            };
-            let mut bind_all = |lists: &[Vec<_>]| lists.iter().map(|exprs| bind(exprs)).collect::<SqlResult<Vec<_>>>();
-            let choices = match item {
-                ast::Expr::GroupingSets(lists) => bind_all(lists)?,
-                ast::Expr::Rollup(lists) => {
-                    at_most(lists.len() + 1, GROUPING_SETS_MAX, "grouping sets")?;
-                    let parts = bind_all(lists)?;
-                    (0..=parts.len()).rev().map(|end| parts[..end].concat()).collect()
-                }
-                ast::Expr::Cube(lists) => {
-                    let with_or_without = |sets: Vec<_>, part| product(&sets, &[part, Vec::new()]);
-                    bind_all(lists)?.into_iter().try_fold(vec![Vec::new()], with_or_without)?
-                }
-                ast::Expr::Tuple(exprs) => vec![bind(exprs)?],
-                expr => vec![bind(std::slice::from_ref(expr))?],
-            };
-            keys.sets = product(&keys.sets, &choices)?;
-        }
+        let bind = |exprs: &[ast::Expr]| -> SqlResult<Vec<usize>> {
+            let indexes = exprs.iter().map(|expr| {
+                let key = self.group_key(expr, outputs, &mut keys.named)?;
+                keys.index_of(key)
+            });
+            let indexes = indexes.collect::<SqlResult<Vec<_>>>()?;
+            written.extend(indexes.iter().copied().zip(exprs.iter().cloned()));
+            Ok(indexes)
+        };
+        keys.sets = grouping_sets(items, bind, |count| at_most(count, GROUPING_SETS_MAX, "grouping sets"))?;
         // `k` and `+k` would be two keys. A name or a number may only stand for an output.
         for (index, expr) in written.iter().filter(|(_, expr)| keys.sets.len() > 1 && !is_name_or_literal(expr)) {
             if written.iter().any(|(other, it)| other == index && spelling(it.clone()) != spelling(expr.clone())) {
@@ -176,9 +160,4 @@ impl Binder<'_> {
         self.scope().groupings.push((result.clone(), args));
         Ok(result.typed())
     }
-}
-
-fn product(left: &[Vec<usize>], right: &[Vec<usize>]) -> SqlResult<Vec<Vec<usize>>> {
-    at_most(left.len() * right.len(), GROUPING_SETS_MAX, "grouping sets")?;
-    Ok(left.iter().flat_map(|first| right.iter().map(move |second| [&first[..], second].concat())).collect())
 }

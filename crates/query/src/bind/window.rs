@@ -11,6 +11,7 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
     when,
 };
+use freshet_sql::plan::clauses::{frame_bounds, window_of, windowing_error};
 use freshet_sql::routines::Frame;
 use freshet_sql::scalar::{Purpose, frame_distance, frame_place};
 use freshet_sql::statement::Context;
@@ -20,7 +21,7 @@ use freshet_value::interval::negate;
 use freshet_value::locale::Derivation;
 use freshet_value::numeric;
 use freshet_value::typing::{Category, category, unbounded};
-use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
+use sqlparser::ast::{self, NamedWindowExpr, WindowType};
 
 use super::arguments::no_such_function;
 use super::relation::{Attribute, Typed, build};
@@ -166,10 +167,7 @@ impl Binder<'_> {
     fn window_definition(&mut self, over: &WindowType) -> SqlResult<Window> {
         self.count_relations(1)?;
         let named = self.scope().named_windows.clone();
-        let (spec, used) = match over {
-            WindowType::NamedWindow(name) => (look_up(name, &named)?, Some(name)),
-            WindowType::WindowSpec(spec) => (inherit(spec, &named)?, spec.window_name.as_ref()),
-        };
+        let (spec, used) = window_of(over, &named)?;
         self.scope().used_windows.extend(used.map(identifier));
         let (mut partition_by, mut order_by, mut order_types) = (Vec::new(), Vec::new(), Vec::new());
         for expr in &spec.partition_by {
@@ -225,13 +223,8 @@ impl Binder<'_> {
     }
 
     fn frame(&mut self, frame: &ast::WindowFrame, order: &[Type]) -> SqlResult<WindowFrame> {
-        use ast::WindowFrameBound::{CurrentRow, Following, Preceding};
-        let (start, end) = (&frame.start_bound, frame.end_bound.as_ref().unwrap_or(&CurrentRow));
-        if matches!((start, end), (Following(None), _) | (_, Preceding(None)) | (Following(_), CurrentRow))
-            || matches!((start, end), (CurrentRow | Following(_), Preceding(_)))
-        {
-            return Err(windowing_error("a frame cannot start after it ends"));
-        }
+        use ast::WindowFrameBound::{Following, Preceding};
+        let [start, end] = frame_bounds(frame)?;
         let has_offset = [start, end].iter().any(|bound| matches!(bound, Preceding(Some(_)) | Following(Some(_))));
         let units = match (frame.units, order) {
             (ast::WindowFrameUnits::Rows, _) => WindowFrameUnits::Rows,
@@ -423,34 +416,8 @@ fn has_range_offset(frame: &ast::WindowFrame) -> bool {
         && bounds.any(|it| matches!(it, Preceding(Some(_)) | Following(Some(_))))
 }
 
-/// A definition may build only on those before it.
-fn look_up(name: &ast::Ident, named: &[ast::NamedWindowDefinition]) -> SqlResult<WindowSpec> {
-    let name = identifier(name);
-    let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("window \"{name}\" does not exist"));
-    let index = named.iter().position(|window| identifier(&window.0) == name).ok_or_else(missing)?;
-    match &named[index].1 {
-        NamedWindowExpr::NamedWindow(other) => look_up(other, &named[..index]),
-        NamedWindowExpr::WindowSpec(spec) => inherit(spec, &named[..index]),
-    }
-}
-
-fn inherit(spec: &WindowSpec, named: &[ast::NamedWindowDefinition]) -> SqlResult<WindowSpec> {
-    let Some(name) = &spec.window_name else { return Ok(spec.clone()) };
-    let base = look_up(name, named)?;
-    let reorders = !base.order_by.is_empty() && !spec.order_by.is_empty();
-    if !spec.partition_by.is_empty() || reorders || base.window_frame.is_some() {
-        return Err(windowing_error(format!("cannot override a clause of window \"{}\"", identifier(name))));
-    }
-    let order_by = [base.order_by, spec.order_by.clone()].concat();
-    Ok(WindowSpec { order_by, window_frame: spec.window_frame.clone(), ..base })
-}
-
 pub fn misplaced(clause: &str) -> SqlError {
     windowing_error(format!("window functions are not allowed in {clause}"))
-}
-
-fn windowing_error(message: impl Into<String>) -> SqlError {
-    SqlError::new(SqlState::WINDOWING_ERROR, message)
 }
 
 fn break_at_parameter(expr: &ast::Expr) -> ControlFlow<()> {

@@ -1,5 +1,4 @@
-//! Sums, means and variances of floats. Every step rounds, so these take the same steps as PostgreSQL: one value at a time, and
-//! the update of Youngs and Cramer for the spread. Given the values in the same order, they have its digits and its overflows.
+//! The [statistics of floats](Statistic), as DataFusion's aggregates.
 
 use std::sync::Arc;
 
@@ -10,96 +9,13 @@ use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
 };
-use freshet_value::arithmetic::check_float;
+use freshet_sql::scalar::{Moments, Statistic};
 
 use crate::error::external;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Statistic {
-    Sum,
-    /// Rounded to a real at every step.
-    SumOfReals,
-    Mean,
-    Variance {
-        of_sample: bool,
-    },
-    Deviation {
-        of_sample: bool,
-    },
-}
-
-/// What a statistic keeps of its values so far.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Moments {
-    count: f64,
-    sum: f64,
-    /// The sum of the squared distances from the mean.
-    spread: f64,
-}
-
-impl Statistic {
-    pub fn function(self) -> Arc<AggregateUDF> {
-        Arc::new(Floats { statistic: self, signature: Signature::any(1, Volatility::Immutable) }.into())
-    }
-
-    fn is_sum(self) -> bool {
-        matches!(self, Statistic::Sum | Statistic::SumOfReals)
-    }
-
-    #[inline(always)]
-    fn plus(self, left: f64, right: f64) -> Result<f64> {
-        let sum = if self == Statistic::SumOfReals { (left as f32 + right as f32).into() } else { left + right };
-        unless_overflowed(sum, left, right)
-    }
-
-    /// The moments with one value more.
-    #[inline(always)]
-    pub fn add(self, old: Moments, value: f64) -> Result<Moments> {
-        if old.count == 0.0 {
-            // A mean starts from 0 and a sum from its first value, which shows if that is -0.
-            let sum = if self.is_sum() { value } else { 0.0 + value };
-            return Ok(Moments { count: 1.0, sum, spread: if value.is_finite() { 0.0 } else { f64::NAN } });
-        }
-        let (count, sum) = (old.count + 1.0, self.plus(old.sum, value)?);
-        if self.is_sum() {
-            return Ok(Moments { count, sum, ..old });
-        }
-        let distance = value * count - sum;
-        let spread = unless_overflowed(old.spread + distance * distance / (count * old.count), old.sum, value)?;
-        Ok(Moments { count, sum, spread: if sum.is_infinite() || spread.is_infinite() { f64::NAN } else { spread } })
-    }
-
-    fn merge(self, left: Moments, right: Moments) -> Result<Moments> {
-        if left.count == 0.0 || right.count == 0.0 {
-            return Ok(if left.count == 0.0 { right } else { left });
-        }
-        let (count, sum) = (left.count + right.count, self.plus(left.sum, right.sum)?);
-        if self.is_sum() {
-            return Ok(Moments { count, sum, ..left });
-        }
-        let distance = left.sum / left.count - right.sum / right.count;
-        let spread = left.spread + right.spread + left.count * right.count * distance * distance / count;
-        Ok(Moments { count, sum, spread: unless_overflowed(spread, left.spread, right.spread)? })
-    }
-
-    /// The result, unless it is NULL.
-    pub fn of(self, Moments { count, sum, spread }: Moments) -> Option<f64> {
-        let variance = |of_sample| Some(count - f64::from(of_sample)).filter(|n| *n > 0.0).map(|n| spread / n);
-        match self {
-            Statistic::Sum | Statistic::SumOfReals => (count > 0.0).then_some(sum),
-            Statistic::Mean => (count > 0.0).then(|| sum / count),
-            Statistic::Variance { of_sample } => variance(of_sample),
-            Statistic::Deviation { of_sample } => variance(of_sample).map(f64::sqrt),
-        }
-    }
-}
-
-#[inline(always)]
-fn unless_overflowed(result: f64, left: f64, right: f64) -> Result<f64> {
-    if !result.is_infinite() {
-        return Ok(result);
-    }
-    check_float(result, left.is_infinite() || right.is_infinite(), true).map_err(external)
+/// The aggregate that computes `statistic`.
+pub fn of_floats(statistic: Statistic) -> Arc<AggregateUDF> {
+    Arc::new(Floats { statistic, signature: Signature::any(1, Volatility::Immutable) }.into())
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -165,12 +81,14 @@ struct Total {
 impl Accumulator for Total {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         let mut values = values[0].as_primitive::<Float64Type>().iter().flatten();
-        self.total = values.try_fold(self.total, |total, value| self.statistic.add(total, value))?;
+        self.total = values.try_fold(self.total, |total, value| self.statistic.add(total, value)).map_err(external)?;
         Ok(())
     }
 
     fn merge_batch(&mut self, state: &[ArrayRef]) -> Result<()> {
-        self.total = from_state(state).try_fold(self.total, |total, part| self.statistic.merge(total, part))?;
+        self.total = from_state(state)
+            .try_fold(self.total, |total, part| self.statistic.merge(total, part))
+            .map_err(external)?;
         Ok(())
     }
 
@@ -205,7 +123,7 @@ impl GroupsAccumulator for Totals {
         let values = values[0].as_primitive::<Float64Type>();
         for (row, &group) in groups.iter().enumerate() {
             if values.is_valid(row) && filter.is_none_or(|filter| filter.is_valid(row) && filter.value(row)) {
-                self.totals[group] = self.statistic.add(self.totals[group], values.value(row))?;
+                self.totals[group] = self.statistic.add(self.totals[group], values.value(row)).map_err(external)?;
             }
         }
         Ok(())
@@ -214,7 +132,7 @@ impl GroupsAccumulator for Totals {
     fn merge_batch(&mut self, state: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
         self.totals.resize(group_count, Moments::default());
         for (part, &group) in from_state(state).zip(groups) {
-            self.totals[group] = self.statistic.merge(self.totals[group], part)?;
+            self.totals[group] = self.statistic.merge(self.totals[group], part).map_err(external)?;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Functions of numbers. Those of floats are the C library's, as on the source.
 
-use freshet_types::Type::{Float4, Float8, Int2, Int4, Int8};
+use freshet_types::Type::{Bool, Float4, Float8, Int2, Int4, Int8};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
 use freshet_value::arithmetic::{Arithmetic, check_float, fit_integer};
 use freshet_value::cast::output;
@@ -54,10 +54,7 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("log", &[Float8], Float8, |a| logarithm(a).and(float(a, f64::log10))),
     immutable("log10", &[Float8], Float8, |a| logarithm(a).and(float(a, f64::log10))),
     immutable("sqrt", &[NUMERIC], NUMERIC, |a| powers::square_root(a.field(0))),
-    immutable("with exact square", &[NUMERIC], NUMERIC, |a| match numeric::scale(a.field(0)) {
-        ..=EXACTLY_SQUARED_SCALE_MAX => Ok(a.values[0].clone()),
-        _ => Err(SqlError::unsupported("the variance of numbers with so many places")),
-    }),
+    immutable("variance of", &[Int8, NUMERIC, NUMERIC, Bool], NUMERIC, variance),
     immutable("place in frame", &[NUMERIC], Int8, |a| frame_place(&a.values[0]).map(Value::Int)),
     immutable("lcm", &[Int4, Int4], Int4, common_multiple),
     immutable("lcm", &[Int8, Int8], Int8, common_multiple),
@@ -110,6 +107,26 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable(">>", &[Int4, Int4], Int4, |a| bits(a, |x, y| (x as i32).wrapping_shr(y as u32).into())),
     immutable(">>", &[Int8, Int4], Int8, |a| bits(a, |x, y| x.wrapping_shr(y as u32))),
 ];
+
+/// Of n, Σx, Σx², and whether the values are a sample: (n Σx² − (Σx)²) / n (n − 1), or over n² for a whole population.
+fn variance(a: Arguments<'_>) -> SqlResult<Value> {
+    use Arithmetic::{Divide, Multiply, Subtract};
+    let (count, total, squares) = (a.integer(0)?, &a.values[1], &a.values[2]);
+    let freedom = count - i64::from(a.values[3] == Value::Bool(true));
+    if freedom <= 0 {
+        return Ok(Value::Null);
+    }
+    if numeric::scale(total.into()) > EXACTLY_SQUARED_SCALE_MAX {
+        return Err(SqlError::unsupported("the variance of numbers with so many places"));
+    }
+    let [count, freedom, zero] = [count, freedom, 0].map(numeric::from_integer);
+    let times = |left, right| Multiply.apply(left, right, NUMERIC);
+    let spread = Subtract.apply(&times(&count, squares)?, &times(total, total)?, NUMERIC)?;
+    if compare((&spread).into(), (&zero).into()).is_eq() {
+        return Ok(zero);
+    }
+    Divide.apply(&spread, &times(&count, &freedom)?, NUMERIC)
+}
 
 fn float(a: Arguments<'_>, function: fn(f64) -> f64) -> SqlResult<Value> {
     Ok(Value::Float(function(a.float(0)?)))

@@ -51,7 +51,7 @@ pub use ordered::percentiles_among;
 use polymorphic::Polymorphic;
 pub use polymorphic::{CollationUse, PolymorphicCall};
 pub use regex::with_regex_tree;
-pub use sets::{SetColumn, set_columns};
+pub use sets::{BRIEF_SERIES, SetColumn, set_columns};
 pub(super) use text::md5;
 
 pub(crate) use self::json::build::json_of_fields;
@@ -152,6 +152,7 @@ fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
         rows::FUNCTIONS,
         sequences::COLUMNS,
         sets::FUNCTIONS,
+        sets::SERIES.as_flattened(),
         strings::FUNCTIONS,
         extensions::FUNCTIONS,
         json::paths::FUNCTIONS,

@@ -51,12 +51,24 @@ pub fn set_columns(name: &str) -> Option<Vec<SetColumn>> {
 pub(super) static FUNCTIONS: &[Polymorphic] = &[
     function("elements of", &[Array], Array, |a| Ok(a.values[0].clone())),
     function("subscripts of", &[Array, INT, BOOL], ArrayOf(Int4), subscripts).optional(1),
-    function("series of", &[INT, INT, INT], ArrayOf(Int4), integers).optional(1),
-    function("series of", &[Is(Int8); 3], ArrayOf(Int8), integers).optional(1),
-    function("series of", &[Is(NUMERIC); 3], ArrayOf(NUMERIC), numerics).optional(1),
-    function("series of", &[Is(TimestampTz), Is(TimestampTz), Is(Interval)], ArrayOf(TimestampTz), times),
-    function("series of", &[Is(Timestamp), Is(Timestamp), Is(Interval)], ArrayOf(Timestamp), times),
 ];
+
+/// The most values of a [brief series](BRIEF_SERIES).
+const BRIEF_SERIES_VALUES_MAX: usize = 4096;
+/// The function of a `generate_series` in a short query, which fails before it has taken much time or memory.
+pub const BRIEF_SERIES: &str = "brief series of";
+
+pub(super) static SERIES: [[Polymorphic; 5]; 2] = [series_named("series of"), series_named(BRIEF_SERIES)];
+
+const fn series_named(name: &'static str) -> [Polymorphic; 5] {
+    [
+        function(name, &[INT, INT, INT], ArrayOf(Int4), integers).optional(1),
+        function(name, &[Is(Int8); 3], ArrayOf(Int8), integers).optional(1),
+        function(name, &[Is(NUMERIC); 3], ArrayOf(NUMERIC), numerics).optional(1),
+        function(name, &[Is(TimestampTz), Is(TimestampTz), Is(Interval)], ArrayOf(TimestampTz), times),
+        function(name, &[Is(Timestamp), Is(Timestamp), Is(Interval)], ArrayOf(Timestamp), times),
+    ]
+}
 
 fn subscripts(a: Arguments<'_>) -> SqlResult<Value> {
     let dimension = a.array(0)?.dimensions.get((a.integer(1)? - 1) as usize).copied();
@@ -77,7 +89,11 @@ fn series(
         return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
     }
     let values = std::iter::successors(Some(Ok(a.values[0].clone())), |last| next(last.as_ref().ok()?));
-    list(values.take_while(|it| !matches!(it, Ok(it) if compare(it.into(), (&a.values[1]).into()) == direction)))
+    let values =
+        values.take_while(|it| !matches!(it, Ok(it) if compare(it.into(), (&a.values[1]).into()) == direction));
+    let count_max = if a.name == BRIEF_SERIES { BRIEF_SERIES_VALUES_MAX } else { usize::MAX };
+    let too_long = || Err(SqlError::unsupported("so long a series here"));
+    list(values.enumerate().map(|(place, value)| if place < count_max { value } else { too_long() }))
 }
 
 fn integers(a: Arguments<'_>) -> SqlResult<Value> {

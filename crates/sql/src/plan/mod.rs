@@ -21,6 +21,7 @@ mod assignment;
 mod backwards;
 mod bind;
 mod bound;
+pub mod clauses;
 mod conflict;
 mod cursor;
 mod ddl;

@@ -7,7 +7,7 @@ use sqlparser::ast::{
 
 use super::refuse;
 
-/// One SELECT, apart from its WITH. It has no windows.
+/// One SELECT, apart from its WITH.
 #[derive(Default)]
 pub struct Clauses<'a> {
     pub is_distinct: bool,
@@ -18,6 +18,7 @@ pub struct Clauses<'a> {
     pub filter: Option<&'a ast::Expr>,
     pub groups: &'a [ast::Expr],
     pub having: Option<&'a ast::Expr>,
+    pub windows: &'a [ast::NamedWindowDefinition],
     pub order: &'a [ast::OrderByExpr],
     pub limit: Option<&'a ast::Expr>,
     pub offset: Option<&'a ast::Expr>,
@@ -91,15 +92,17 @@ impl<'a> Named<'a> {
 impl<'a> SimpleQuery<'a> {
     /// Any other query is `0A000`.
     pub fn of(query: &'a ast::Query) -> SqlResult<SimpleQuery<'a>> {
-        let Clauses { is_distinct, items, from, filter, groups, having, order, limit, offset, locking, .. } =
-            match body(query)? {
-                SetExpr::Select(select) => Clauses::after_body(query)?.with_select(select)?,
-                _ => return Err(SqlError::unsupported("a compound query here")),
-            };
+        let Clauses {
+            is_distinct, items, from, filter, groups, having, windows, order, limit, offset, locking, ..
+        } = match body(query)? {
+            SetExpr::Select(select) => Clauses::after_body(query)?.with_select(select)?,
+            _ => return Err(SqlError::unsupported("a compound query here")),
+        };
         refuse(&[
             (is_distinct || having.is_some(), "DISTINCT or HAVING here"),
             (from.len() > 1, "a join here"),
             (!groups.is_empty(), "GROUP BY here"),
+            (!windows.is_empty(), "WINDOW here"),
         ])?;
         let origin = match from.first().map(Named::of).transpose()? {
             None => Origin::Nothing,
@@ -151,6 +154,7 @@ impl<'a> Clauses<'a> {
             from: &select.from,
             filter: select.selection.as_ref(),
             having: select.having.as_ref(),
+            windows: &select.named_window,
             ..self
         })
     }
@@ -213,7 +217,7 @@ fn groups(select: &ast::Select) -> SqlResult<&[ast::Expr]> {
         distribute_by,
         sort_by,
         having: _,
-        named_window,
+        named_window: _,
         qualify: None,
         window_before_qualify: _,
         value_table_mode: None,
@@ -223,10 +227,6 @@ fn groups(select: &ast::Select) -> SqlResult<&[ast::Expr]> {
         return Err(SqlError::unsupported("INTO here"));
     };
     let foreign = lateral_views.len() + connect_by.len() + cluster_by.len() + distribute_by.len() + sort_by.len();
-    refuse(&[
-        (!modifiers.is_empty(), "this GROUP BY"),
-        (!named_window.is_empty(), "WINDOW here"),
-        (foreign > 0, "a clause that PostgreSQL does not have"),
-    ])?;
+    refuse(&[(!modifiers.is_empty(), "this GROUP BY"), (foreign > 0, "a clause that PostgreSQL does not have")])?;
     Ok(groups)
 }

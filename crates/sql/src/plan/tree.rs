@@ -22,7 +22,7 @@ use freshet_value::compare::Comparison;
 
 use super::order::SortKey;
 use super::walk::each_part;
-use crate::scalar::Expr;
+use crate::scalar::{Expr, Statistic};
 
 /// The most nodes of a query that is more than a streamed table. Checking its groups and ordering
 /// its tables take more than linear time, and a short plan may evaluate every node for each row.
@@ -48,7 +48,7 @@ pub struct Tree {
 pub enum Slot {
     /// A column of something in FROM, and whether the statement names it.
     Column { is_used: bool },
-    /// The result of an aggregate, or of a window function.
+    /// The result of an aggregate, of a window function, or of a set-returning one among the outputs.
     Aggregate,
     /// The result of the subquery with this index.
     Subquery(usize),
@@ -64,8 +64,10 @@ pub struct Query {
     /// WHERE, and the ON of each inner join.
     pub filter: Vec<Condition>,
     pub grouping: Option<Grouping>,
-    /// A query that has these does not group.
+    /// In the order in which they are computed.
     pub windows: Vec<Window>,
+    /// The set-returning functions among the outputs. A query that has these has no groups and no windows.
+    pub unnested: Vec<Unnested>,
     /// The subqueries that `outputs` and `order` use.
     pub output_subqueries: Vec<usize>,
     pub outputs: Vec<Expr>,
@@ -150,12 +152,14 @@ pub struct Needs {
     pub subqueries: Vec<usize>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Grouping {
     /// The subqueries that `keys` and `aggregates` use.
     pub subqueries: Vec<usize>,
     /// In the form in which they are compared. With none, all rows are one group.
     pub keys: Vec<Expr>,
+    /// For ROLLUP and its kin, the numbers of the keys of each grouping set. Empty for a plain GROUP BY.
+    pub sets: Vec<Vec<usize>>,
     pub aggregates: Vec<Aggregate>,
     pub having: Vec<Condition>,
 }
@@ -181,6 +185,13 @@ pub enum Fold {
     Sum(Type),
     /// The same.
     Mean(Type),
+    Floats(Statistic),
+    /// `bit_and` and its kin.
+    Bits(fn(i64, i64) -> i64),
+    /// The key with this number, or NULL in a grouping set that lacks it.
+    Key(usize),
+    /// `grouping` of the keys with these numbers.
+    Grouping(Vec<usize>),
     /// The value whose `key` beats all others: `min`, `max`, `bool_and` or `bool_or`.
     Extreme {
         beats: Comparison,
@@ -191,25 +202,73 @@ pub enum Fold {
     Collect,
 }
 
-/// A call of a window function, with the default frame.
+/// A call of a window function.
 #[derive(Clone)]
 pub struct Window {
-    pub counting: Counting,
-    /// In the form in which they are compared.
-    pub partition: Vec<Expr>,
-    pub order: Vec<SortKey>,
-    /// The subqueries that `partition` and `order` use.
+    pub function: WindowFunction,
+    pub over: Over,
+    /// The subqueries that its expressions use.
     pub subqueries: Vec<usize>,
     pub slot: usize,
 }
 
-/// The window functions, each of which counts rows.
+/// What OVER says.
+#[derive(Clone)]
+pub struct Over {
+    /// In the form in which they are compared.
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    /// Whether the bounds count rows, and not groups of peers.
+    pub counts_rows: bool,
+    /// The frame's first and last row or group, from the current one. `None` is that end of the partition.
+    pub bounds: [Option<Distance>; 2],
+}
+
+/// So many rows or groups before the current one, or after it. The count is the same for all rows.
+#[derive(Clone)]
+pub struct Distance {
+    pub count: Expr,
+    pub is_back: bool,
+}
+
+/// What a window's call gives. Each count in it is the same for all rows.
+#[derive(Clone)]
+pub enum WindowFunction {
+    Ranking(Ranking),
+    /// `ntile` of so many.
+    Tile(Expr),
+    /// `lag` and `lead`.
+    Shifted {
+        value: Expr,
+        by: Distance,
+        default: Expr,
+    },
+    /// The value of the frame's row at this place, from 1.
+    Nth {
+        value: Expr,
+        place: Expr,
+    },
+    Last(Expr),
+    /// Of the frame's rows. It has no DISTINCT and no order of its own.
+    Aggregate(Aggregate),
+}
+
+/// The window functions that tell where a row stands among its partition's.
 #[derive(Clone, Copy)]
-pub enum Counting {
+pub enum Ranking {
     RowNumber,
     Rank,
     DenseRank,
-    Count,
+    PercentRank,
+    CumeDist,
+}
+
+/// A set-returning function among a query's outputs. A row is repeated for each element of the array, which is put in `slot`.
+#[derive(Clone)]
+pub struct Unnested {
+    /// It uses no subquery.
+    pub array: Expr,
+    pub slot: usize,
 }
 
 /// A query within an expression.
@@ -303,6 +362,11 @@ impl Source {
 }
 
 impl Aggregate {
+    /// One that takes every row, in any order.
+    pub fn new(fold: Fold, argument: Expr, slot: usize) -> Aggregate {
+        Aggregate { fold, argument, distinct: None, filter: None, order: Vec::new(), slot }
+    }
+
     fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         let key = if let Fold::Extreme { key, .. } = &mut self.fold { Some(key) } else { None };
         let order = self.order.iter_mut().map(|key| &mut key.value);
@@ -311,8 +375,16 @@ impl Aggregate {
 }
 
 impl Window {
-    fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        self.partition.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.value))
+    /// Every expression of the call that may read a slot.
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let arguments = match &mut self.function {
+            WindowFunction::Aggregate(aggregate) => aggregate.exprs_mut().collect(),
+            WindowFunction::Shifted { value, default, .. } => vec![value, default],
+            WindowFunction::Nth { value, .. } | WindowFunction::Last(value) => vec![value],
+            WindowFunction::Ranking(_) | WindowFunction::Tile(_) => Vec::new(),
+        };
+        let Over { partition, order, .. } = &mut self.over;
+        arguments.into_iter().chain(partition).chain(order.iter_mut().map(|key| &mut key.value))
     }
 }
 
@@ -322,6 +394,7 @@ impl Query {
         let (mut exprs, mut conditions) = (Vec::from_iter(&mut self.outputs), Vec::from_iter(&mut self.filter));
         exprs.extend(self.order.iter_mut().map(|key| &mut key.value).chain(self.distinct.iter_mut().flatten()));
         exprs.extend(self.windows.iter_mut().flat_map(Window::exprs_mut));
+        exprs.extend(self.unnested.iter_mut().map(|set| &mut set.array));
         for joined in &mut self.tables {
             exprs.extend(joined.source.exprs_mut());
             conditions.extend(&mut joined.on);
@@ -356,7 +429,8 @@ impl Query {
             read.retain(|&slot| slot != window.slot);
             window.subqueries = needs(window.exprs_mut().collect()).subqueries;
         }
-        if let Some(Grouping { subqueries, keys, aggregates, having }) = &mut self.grouping {
+        read.retain(|&slot| self.unnested.iter().all(|set| set.slot != slot));
+        if let Some(Grouping { subqueries, keys, aggregates, having, .. }) = &mut self.grouping {
             having.iter_mut().for_each(renew);
             read.retain(|&slot| aggregates.iter().all(|aggregate| aggregate.slot != slot));
             let inputs = keys.iter_mut().chain(aggregates.iter_mut().flat_map(Aggregate::exprs_mut));
@@ -373,9 +447,9 @@ impl Query {
         self.limit.is_some() || self.offset.is_some()
     }
 
-    /// Whether it groups or has windows, and so reads all its rows before it gives one.
+    /// Whether it has groups, windows or sets among its outputs, so that its rows are not those of its loops.
     pub fn gathers(&self) -> bool {
-        self.grouping.is_some() || !self.windows.is_empty()
+        self.grouping.is_some() || !self.windows.is_empty() || !self.unnested.is_empty()
     }
 
     /// Whether it only joins, filters and computes outputs.

@@ -47,7 +47,7 @@ impl Generator<'_> {
         let rows = &Scope { subqueries: 0, ..rows.clone() };
         let mut keys = if self.chance(25) { Vec::new() } else { self.several(3, |this| this.any_value(rows, 1)) };
         keys.retain(|key| rows.columns.iter().any(|column| key.sql.contains(&column.sql)));
-        let shape = self.dice.random_range(if self.is_keyed { 25 } else { 0 }..100);
+        let shape = self.dice.random_range(0..100);
         // If a key of grouping sets folds to a constant or to another key, PostgreSQL mistakes which outputs it is.
         for (index, key) in keys.iter_mut().enumerate() {
             if shape < 25 && ["CASE", "coalesce", " AND ", " OR "].iter().any(|word| key.sql.contains(word)) {
@@ -71,7 +71,7 @@ impl Generator<'_> {
             }
             _ => format!(" GROUP BY {}", names.join(", ")),
         };
-        if !keys.is_empty() && !self.is_keyed && self.chance(8) {
+        if !keys.is_empty() && self.chance(8) {
             outputs.push(Expr::exact(format!("grouping({})", list(&keys)), family("int")));
         }
         if self.chance(20) {

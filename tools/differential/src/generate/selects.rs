@@ -53,8 +53,10 @@ impl Generator<'_> {
         }
         if (!self.is_keyed || self.is_nested) && self.chance(14) {
             let families: Vec<_> = select.columns.iter().map(|column| column.family).collect();
-            let operator =
-                self.expand(if self.is_nested { "UNION«| ALL»" } else { "«UNION|INTERSECT|EXCEPT»«| ALL»" });
+            let operator = self.expand(match self.is_nested {
+                true => "«UNION|UNION ALL|UNION ALL|INTERSECT|EXCEPT»",
+                false => "«UNION|INTERSECT|EXCEPT»«| ALL»",
+            });
             let right = self.block(&Scope { subqueries: 0, ..outer.clone() }, Some(&families));
             select.sql = format!("{} {operator} {}", select.sql, right.sql);
             for (ours, theirs) in select.columns.iter_mut().zip(right.columns) {
@@ -123,6 +125,7 @@ impl Generator<'_> {
             (None, 35..55) if self.is_keyed => {
                 keys.into_iter().filter(|_| self.chance(85)).chain([rows.columns[0].clone()]).collect()
             }
+            (None, 55..70) if self.is_keyed => vec![self.any_value(&rows, 0), self.window(&rows)],
             (None, 35..50) => vec![self.any_value(&rows, 0), self.window(&rows)],
             (None, _) => self.several(3, |this| this.any_value(&rows, 2)),
         };

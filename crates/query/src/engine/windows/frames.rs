@@ -12,6 +12,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 use datafusion::physical_expr::window::{AggregateWindowExpr, PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
 use datafusion::physical_plan::WindowExpr;
+use freshet_sql::scalar::{Moments, Statistic};
 use freshet_types::row::Field;
 use freshet_types::{Numeric, Type, Value};
 use freshet_value::numeric::NUMERIC;
@@ -20,7 +21,6 @@ use crate::columns::{Builder, Reader};
 use crate::engine::gathering::may_be_long;
 use crate::error::external;
 use crate::functions::exact::SlidingSum;
-use crate::functions::floats::{Moments, Statistic};
 use crate::functions::one_group::passes;
 
 /// How the frame changes before its next result. Rows are numbered within a batch.
@@ -256,7 +256,7 @@ impl Running for Floats {
         let Field::Float(value) = value else { unreachable!("the aggregate is of floats") };
         match &mut self.values {
             Some(values) => values.push_back(value),
-            None => self.total = self.statistic.add(self.total, value)?,
+            None => self.total = self.statistic.add(self.total, value).map_err(external)?,
         }
         Ok(())
     }
@@ -267,7 +267,12 @@ impl Running for Floats {
     }
 
     fn result(&self) -> Result<Value> {
-        let total = self.values.iter().flatten().try_fold(self.total, |total, &it| self.statistic.add(total, it))?;
+        let total = self
+            .values
+            .iter()
+            .flatten()
+            .try_fold(self.total, |total, &it| self.statistic.add(total, it))
+            .map_err(external)?;
         Ok(self.statistic.of(total).map_or(Value::Null, Value::Float))
     }
 }

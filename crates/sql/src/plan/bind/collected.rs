@@ -3,26 +3,31 @@
 //! Each [collects](Fold::Collect) its values into an array, and hands that to the same scalar
 //! function as a report does. A row has no type, so it is taken only where it at once becomes JSON.
 
+use std::mem::replace;
+
 use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::locale::Derivation;
-use freshet_value::typing::{array_type, element_type};
+use freshet_value::typing::{Category, array_type, category, element_type};
 use sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
 
 use super::QueryBinder;
+use super::expressions::plain_arguments;
 use crate::namespace::{PG_CATALOG, Reference};
 use crate::plan::order::SortKey;
 use crate::plan::refuse;
-use crate::plan::tree::{Aggregate, Fold, Slot};
+use crate::plan::tree::{Aggregate, Fold, Over, Slot};
 use crate::plan::walk::is_same;
 use crate::routines::hides_table;
 use crate::scalar::{Expr, Purpose, Typed, check_overloads, identifier, is_bare_call, name_in_schema};
 
 pub(super) const COLLECTING: [&str; 6] =
     ["array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg"];
+
+const ORDERED: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
 
 const MAKE_JSON: [&str; 7] = [
     "row_to_json",
@@ -41,6 +46,7 @@ impl QueryBinder<'_> {
         name: &str,
         call: &ast::Function,
         list: &ast::FunctionArgumentList,
+        over: Option<&Over>,
     ) -> SqlResult<Typed> {
         let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
         let has_row = list.args.iter().any(|argument| self.table_named_by(argument).is_some());
@@ -51,7 +57,7 @@ impl QueryBinder<'_> {
         let mut arguments = self.arguments_or_rows(call, &list.args)?;
         refuse(&[(arguments.first().is_none_or(|first| first.ty.is_none()), "an aggregate of a literal here")])?;
         let (slot, mut filter) = (self.new_slot(Slot::Aggregate), Vec::new());
-        filter.extend(call.filter.as_deref().map(|filter| self.boolean(filter)).transpose()?);
+        filter.extend(self.filter_of(call)?);
         let collected = |element: &Typed| -> SqlResult<Typed> {
             Ok(Typed::new(Expr::Column(slot), array_type(element.ty.expect("it is no literal"))?))
         };
@@ -87,8 +93,43 @@ impl QueryBinder<'_> {
         let distinct = is_distinct.then(|| self.key(arguments.swap_remove(0), Purpose::Order)).transpose()?;
         let order = self.order_of_values(&list.clauses, distinct.as_ref())?;
         let filter = (!filter.is_empty()).then_some(Expr::And(filter));
-        self.add_aggregate(Aggregate { fold: Fold::Collect, argument: element.expr, distinct, filter, order, slot })?;
+        self.add_aggregate(
+            Aggregate { fold: Fold::Collect, argument: element.expr, distinct, filter, order, slot },
+            over,
+        )?;
         Ok(result)
+    }
+
+    /// Binds a percentile or a mode.
+    pub(super) fn within_group(&mut self, call: &ast::Function) -> SqlResult<Typed> {
+        let name = name_in_schema(&call.name, PG_CATALOG).filter(|name| ORDERED.contains(&&**name));
+        let (Some(name), [by]) = (name, &call.within_group[..]) else {
+            return Err(SqlError::unsupported("this call with WITHIN GROUP here"));
+        };
+        let direct = plain_arguments(call)?;
+        refuse(&[(!replace(&mut self.level().takes_aggregates, false), "an aggregate here")])?;
+        check_overloads(&call.name, (0..=direct.len()).map(|_| None), &self.context.locale)?;
+        let (filter, mut value) = (self.filter_of(call)?, self.expr(&by.expr)?);
+        refuse(&[(value.declared != Declared::Base || value.collation == Derivation::Name, "this order here")])?;
+        let ty = value.ty.filter(|ty| !matches!(ty, Type::Array(_) | Type::Oid(_)));
+        let mut ty = ty.ok_or_else(|| SqlError::unsupported("an order of this type here"))?;
+        if name == "percentile_cont" && category(ty) == Some(Category::Number) {
+            ty = Type::Float8;
+            value = Typed::new(self.convert(|scalar| scalar.coerce(value, ty, Coercion::Implicit))?, ty);
+        }
+        let is_descending = self.convert(|scalar| SortKey::new(by, value.clone(), scalar))?.is_descending();
+        let slot = self.new_slot(Slot::Aggregate);
+        // A fraction is checked even if there are no values.
+        let values = self.array_of(Expr::Column(slot), &value)?;
+        let values = Typed { expr: self.call("array or empty", vec![values.clone()])?.expr, ..values };
+        let mut arguments = vec![values, Typed::new(Expr::Constant(Value::Bool(is_descending)), Type::Bool)];
+        for argument in direct {
+            let argument = self.expr(argument)?;
+            refuse(&[(!argument.expr.is_fixed(), "a fraction that varies here")])?;
+            arguments.push(argument);
+        }
+        self.add_aggregate(Aggregate { filter, ..Aggregate::new(Fold::Collect, value.expr, slot) }, None)?;
+        self.call(&format!("ordered {name}"), arguments)
     }
 
     /// What has been collected of values like `element`, as the array that a query sees.

@@ -1,7 +1,8 @@
-//! A query's outer layer: UNION and VALUES, and the clauses around any body.
+//! A query's outer layer: set operations and VALUES, and the clauses around any body.
 
-use freshet_types::{Declared, SqlError, SqlResult};
+use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
+use freshet_value::compare::Comparison;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{common_type, unbounded};
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
@@ -11,7 +12,7 @@ use crate::plan::order::named_output;
 use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::simple_query::Clauses;
-use crate::plan::tree::{Admits, NODES_MAX, Query, Source};
+use crate::plan::tree::{Admits, Aggregate, Fold, Grouping, NODES_MAX, Query, Slot, Source};
 use crate::routines::RoutineUse;
 use crate::scalar::{Expr, Typed};
 use crate::statement::check_width;
@@ -62,11 +63,23 @@ impl QueryBinder<'_> {
                 let arms = [binder.body(left)?, binder.body(right)?];
                 binder.union(arms, *set_quantifier)
             }
+            SetExpr::SetOperation {
+                op: op @ (SetOperator::Intersect | SetOperator::Except),
+                set_quantifier: SetQuantifier::Distinct | SetQuantifier::None,
+                left,
+                right,
+            } => {
+                let (reads, arms) = (binder.reads.len(), [binder.body(left)?, binder.body(right)?]);
+                // A condition could move into the arms, and keep a row from a call that PostgreSQL makes.
+                refuse(&[(binder.calls_since(reads).any(RoutineUse::may_guard), "a call in this query here")])?;
+                binder.matched(arms, *op == SetOperator::Intersect)
+            }
             _ => Err(SqlError::unsupported("this query here")),
         })
     }
 
-    fn union(&mut self, [mut left, mut right]: [Block; 2], quantifier: SetQuantifier) -> SqlResult<Block> {
+    /// Gives the arms of a set operation the same types.
+    fn alike(&mut self, [mut left, mut right]: [Block; 2]) -> SqlResult<[Block; 2]> {
         refuse(&[(left.items.len() != right.items.len(), "a UNION of different widths")])?;
         // PostgreSQL has already made text of a literal that its arm sorts or groups by.
         let is_key = |Block { query, .. }: &Block, item: &Item| {
@@ -78,7 +91,33 @@ impl QueryBinder<'_> {
         for (ours, theirs) in left.items.iter_mut().zip(&mut right.items) {
             self.unify(&mut [&mut ours.value, &mut theirs.value], "UNION")?;
         }
-        let (left, right) = (self.settle(left)?, self.settle(right)?);
+        Ok([self.settle(left)?, self.settle(right)?])
+    }
+
+    /// INTERSECT or EXCEPT: the groups of both arms' rows that have one of the left, and one of the right or none.
+    fn matched(&mut self, arms: [Block; 2], wants_right: bool) -> SqlResult<Block> {
+        let [mut left, mut right] = self.alike(arms)?;
+        let flag = |is_right| Expr::Constant(Value::Bool(is_right));
+        left.query.outputs.push(flag(false));
+        right.query.outputs.push(flag(true));
+        left.items.push(Item { name: String::new(), value: Typed::new(flag(false), Type::Bool) });
+        let mut block =
+            self.all_of(Source::Queries { arms: vec![left.query, right.query], admits: Admits::Any }, left.items)?;
+        let is_right = block.items.pop().expect("it was pushed above").value.expr;
+        let mut grouping = Grouping { keys: self.distinct(&block.items, Vec::new(), &[])?, ..Grouping::default() };
+        // Whether all of a group's rows are the right arm's, and whether any is.
+        for (beats, is_wanted) in [(Comparison::Less, false), (Comparison::Greater, wants_right)] {
+            let (fold, slot) = (Fold::Extreme { beats, key: is_right.clone() }, self.new_slot(Slot::Aggregate));
+            grouping.aggregates.push(Aggregate::new(fold, is_right.clone(), slot));
+            let test = if is_wanted { Expr::Column(slot) } else { Expr::Not(Expr::Column(slot).into()) };
+            grouping.having.push(self.condition(test));
+        }
+        block.query.grouping = Some(grouping);
+        Ok(block)
+    }
+
+    fn union(&mut self, arms: [Block; 2], quantifier: SetQuantifier) -> SqlResult<Block> {
+        let [left, right] = self.alike(arms)?;
         let source = Source::Queries { arms: vec![left.query, right.query], admits: Admits::Any };
         let mut block = self.all_of(source, left.items)?;
         block.query.distinct = match quantifier {

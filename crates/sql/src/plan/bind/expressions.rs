@@ -10,12 +10,13 @@ use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, SelectItem};
 
 use super::{Block, QueryBinder};
+use crate::namespace::PG_CATALOG;
 use crate::plan::reads::{Meaning, TableRead};
 use crate::plan::tree::{Condition, Slot, Subquery, Usage};
 use crate::plan::walk::{conjuncts, each_part, renumber_sets};
 use crate::plan::{refuse, simplified_exists};
 use crate::routines::{Caller, RoutineUse};
-use crate::scalar::{Asked, Binder, Expr, Purpose, SetSource, Typed, comparison_type};
+use crate::scalar::{Asked, Binder, Expr, Purpose, SetSource, Typed, comparison_type, name_in_schema};
 
 /// How deep a subquery or an aggregate may lie. Binding recurses, and the scalar binder counts
 /// only the nodes of one expression.
@@ -148,9 +149,20 @@ impl<'a> QueryBinder<'a> {
             CompoundIdentifier(path) if self.is_only_variable(path) => Ok(None),
             Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             CompoundIdentifier(path) => self.column(path).map(Some),
-            Function(call) if call.over.is_some() => self.deeper(depth, |binder| binder.window(call)).map(Some),
+            Function(call) if let Some(over) = &call.over => {
+                self.deeper(depth, |binder| binder.window(call, over)).map(Some)
+            }
             Function(call) if let Some(name) = super::aggregates::name_of(call) => {
-                self.deeper(depth, |binder| binder.aggregate(name, call)).map(Some)
+                self.deeper(depth, |binder| binder.aggregate(name, call, None)).map(Some)
+            }
+            Function(call) if !call.within_group.is_empty() => {
+                self.deeper(depth, |binder| binder.within_group(call)).map(Some)
+            }
+            Function(call) if is_named(call, "grouping") => {
+                self.deeper(depth, |binder| binder.grouping_call(call)).map(Some)
+            }
+            Function(call) if self.returns_set(call) => {
+                self.deeper(depth, |binder| binder.set_in_outputs(call)).map(Some)
             }
             Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. })
                 if name.to_string().eq_ignore_ascii_case("array") =>
@@ -238,6 +250,23 @@ impl<'a> QueryBinder<'a> {
         self.subqueries.push(Subquery { query, usage, slot, outer_slots, uses: 1 });
         Expr::Column(slot)
     }
+}
+
+fn is_named(call: &ast::Function, name: &str) -> bool {
+    name_in_schema(&call.name, PG_CATALOG).is_some_and(|it| it == name)
+}
+
+/// The arguments of a call that has nothing else between its parentheses.
+pub(super) fn plain_arguments(call: &ast::Function) -> SqlResult<Vec<&ast::Expr>> {
+    let refusal = || SqlError::unsupported("this call here");
+    let ast::FunctionArguments::List(list) = &call.args else { return Err(refusal()) };
+    let is_plain = call.parameters == ast::FunctionArguments::None && call.null_treatment.is_none();
+    refuse(&[(!is_plain || list.duplicate_treatment.is_some() || !list.clauses.is_empty(), "this call here")])?;
+    let positional = list.args.iter().map(|argument| match argument {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => Ok(argument),
+        _ => Err(refusal()),
+    });
+    positional.collect()
 }
 
 /// The type and collation of a subquery's one column, as the query around it sees them.

@@ -1,7 +1,7 @@
 //! From the parser's tree of a query to the [typed one](super::tree).
 //!
 //! This takes joins other than full ones, over tables, views, subqueries, WITH queries, VALUES and
-//! set-returning functions; subqueries in expressions; plain groups, DISTINCT, UNION, ORDER BY and
+//! set-returning functions; subqueries in expressions; groups, windows, DISTINCT, set operations, ORDER BY and
 //! LIMIT. It fails on anything else, and on any query that is in error. The caller then asks the
 //! query engine, whose binder has the last word on both.
 
@@ -11,9 +11,11 @@ mod common_tables;
 mod compound;
 mod expressions;
 mod from;
+mod grouping_sets;
 mod names;
 mod policies;
 mod select;
+mod set_functions;
 mod sources;
 mod windows;
 
@@ -29,7 +31,7 @@ use self::names::Names;
 use super::output::Item;
 use super::reads::TableRead;
 use super::refuse;
-use super::tree::{Aggregate, Condition, Joined, Needs, Query, Slot, Subquery, Tree, Window};
+use super::tree::{Aggregate, Condition, Joined, Needs, Query, Slot, Subquery, Tree, Unnested, Window};
 use crate::routines::{Descriptor, Member};
 use crate::scalar::{Expr, SetSource};
 use crate::statement::Context;
@@ -86,7 +88,17 @@ struct Level {
     /// Whether the clause that is being bound may have aggregates.
     takes_aggregates: bool,
     aggregates: Vec<Aggregate>,
+    /// The slot and the arguments of each call of `grouping`.
+    groupings: Vec<(usize, Vec<Expr>)>,
+    /// Whether a clause that may have aggregates may yet have no window function.
+    bars_windows: bool,
     windows: Vec<Window>,
+    /// The definitions of WINDOW, and the names by which calls have used them.
+    named_windows: Vec<ast::NamedWindowDefinition>,
+    used_windows: Vec<ast::Ident>,
+    /// Whether a set-returning function may be called.
+    takes_sets: bool,
+    unnested: Vec<Unnested>,
 }
 
 /// A query, as the expression or the statement around it sees it.

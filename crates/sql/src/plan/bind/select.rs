@@ -6,6 +6,7 @@ use sqlparser::ast::{
     self, FunctionArg, FunctionArgExpr, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions,
 };
 
+use super::grouping_sets::has_sets;
 use super::{Block, Level, QueryBinder};
 use crate::plan::order::{SortKey, named_output};
 use crate::plan::output::Item;
@@ -23,31 +24,48 @@ impl QueryBinder<'_> {
     /// Binds the clauses in the order of PostgreSQL's `transformSelectStmt`, which decides the
     /// type of a parameter that is used twice.
     pub(super) fn select(&mut self, clauses: &Clauses<'_>) -> SqlResult<Block> {
-        self.levels.push(Level::default());
+        self.levels.push(Level { named_windows: clauses.windows.to_vec(), ..Level::default() });
         let reads = self.reads.len();
         self.tables(clauses.from)?;
         let unnested = self.unnested_item(clauses)?;
         let has_set = unnested.is_some();
         let mut held_outputs = Vec::new();
-        let items =
+        self.level().takes_sets = true;
+        let mut items =
             unnested.map_or_else(|| self.with_aggregates(|it| it.items(clauses.items, &mut held_outputs)), Ok)?;
+        (self.level().takes_sets, self.level().bars_windows) = (false, true);
         let conditions = self.conditions(clauses.filter)?;
         let having = self.with_aggregates(|binder| binder.conditions(clauses.having))?;
-        let sorted = self.outputs_or_exprs(clauses.order.iter().map(|key| &key.expr), &items)?;
+        self.level().bars_windows = false;
+        let mut sorted = self.outputs_or_exprs(clauses.order.iter().map(|key| &key.expr), &items)?;
         let may_guard = self.calls_since(reads).any(RoutineUse::may_guard);
-        let distinct_on = self.outputs_or_exprs(clauses.distinct_on.iter(), &items)?;
+        let mut distinct_on = self.outputs_or_exprs(clauses.distinct_on.iter(), &items)?;
         let shown = items.iter().map(|item| &item.value).chain(&sorted).chain(&distinct_on);
         let shown: Vec<_> = shown.map(|value| &value.expr).collect();
         check_width(shown.len())?;
         check_width(clauses.groups.len())?;
         let may_stream = self.sources <= 1 && clauses.groups.is_empty() && !clauses.is_distinct;
         refuse(&[(self.nodes > NODES_MAX && !may_stream, "so large a query here")])?;
-        let grouping = self.grouping(clauses.groups, clauses.having.map(|_| having), &items, &shown)?;
+        let grouping = if has_sets(clauses.groups) {
+            Some(self.grouping_by_sets(
+                clauses.groups,
+                having,
+                &mut items,
+                sorted.iter_mut().chain(&mut distinct_on),
+            )?)
+        } else {
+            self.grouping(clauses.groups, clauses.having.map(|_| having), &items, &shown)?
+        };
         let distinct = clauses.is_distinct.then(|| self.distinct(&items, distinct_on, &sorted)).transpose()?;
-        let Level { tables, mut filter, windows, .. } = self.levels.pop().expect("it was pushed above");
+        let windows = self.take_windows()?;
+        let Level { tables, mut filter, unnested, .. } = self.levels.pop().expect("it was pushed above");
+        // PostgreSQL decides by its plan when it calls the other functions, and when it applies DISTINCT ON.
+        let may_precede_sets = !clauses.distinct_on.is_empty() || self.calls_since(reads).any(RoutineUse::may_guard);
         refuse(&[
-            (grouping.is_some() && !windows.is_empty(), "a window over groups here"),
-            (has_set && (grouping.is_some() || !windows.is_empty()), "unnest after groups or windows here"),
+            ((has_set || !unnested.is_empty()) && (grouping.is_some() || !windows.is_empty()), "a set of groups here"),
+            (!unnested.is_empty() && may_precede_sets, "a set beside these here"),
+            // Which form of the source's own aggregate runs depends on its frame, and the scalar binder is not told of these.
+            (!clauses.windows.is_empty() && self.calls_since(reads).next().is_some(), "a call beside WINDOW here"),
         ])?;
         filter.extend(conditions);
         if !self.inexact_keys.is_empty() {
@@ -63,8 +81,17 @@ impl QueryBinder<'_> {
             refuse(&[(tables.iter().any(tells_apart), "a condition that may tell equal keys apart here")])?;
         }
         let holds_order = may_guard && sorted.iter().any(|key| has_guard(&key.expr, &tables, &self.slots));
-        let query =
-            Query { tables, filter, grouping, windows, held_outputs, holds_order, distinct, ..Query::default() };
+        let query = Query {
+            tables,
+            filter,
+            grouping,
+            windows,
+            unnested,
+            held_outputs,
+            holds_order,
+            distinct,
+            ..Query::default()
+        };
         let block = Block { query: self.ordered_and_cut(query, clauses, sorted)?, items };
         // DISTINCT has compared each literal as text.
         if clauses.is_distinct { self.settle(block) } else { Ok(block) }

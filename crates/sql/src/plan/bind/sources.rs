@@ -3,7 +3,7 @@
 use std::mem::{replace, take};
 use std::sync::Arc;
 
-use freshet_types::{Column, Declared, SqlError, SqlResult, Table, TableName, Type, Value, ViewQuery};
+use freshet_types::{Column, SqlError, SqlResult, Table, TableName, Type, Value, ViewQuery};
 use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{element_type, is_collatable};
@@ -20,7 +20,7 @@ use crate::plan::refuse;
 use crate::plan::simple_query::Named;
 use crate::plan::tree::{Admits, Joined, Query, Slot, Source};
 use crate::routines::Origin;
-use crate::scalar::{Expr, TableFunction, Typed, identifier, name_in_schema, set_columns};
+use crate::scalar::{Expr, TableFunction, Typed, identifier, name_in_schema};
 use crate::system::parse_view;
 
 /// In a whole statement. Choosing their order takes time by the square of this.
@@ -231,32 +231,10 @@ impl QueryBinder<'_> {
         has_ordinality: bool,
         alias: Option<&TableAlias>,
     ) -> SqlResult<()> {
-        let refusal = || SqlError::unsupported(format_args!("{name} in FROM here"));
-        self.context.locale.revoked.check_call(name, arguments.len())?;
-        self.context.locale.overrides.check_call(name, &vec![None; arguments.len()])?;
-        let arguments: Vec<_> = arguments.iter().map(|argument| self.expr(argument)).collect::<SqlResult<_>>()?;
-        // Each of these has no more rows than its argument has bytes.
-        let is_taken = |argument: &Typed| match argument.ty {
-            Some(Type::Array(_)) => name == "unnest" && argument.collation != Derivation::Name,
-            Some(Type::Json) => name.starts_with("json_") && arguments.len() == 1,
-            Some(Type::Jsonb) => name.starts_with("jsonb_") && arguments.len() == 1,
-            _ => false,
-        };
-        let is_plain =
-            !arguments.is_empty() && arguments.iter().all(|it| is_taken(it) && it.declared == Declared::Base);
-        let columns = set_columns(name).filter(|_| is_plain).ok_or_else(refusal)?;
-        let own_name = alias.filter(|_| arguments.len() == 1).map_or(name.into(), |alias| identifier(&alias.name));
-        let (mut arrays, mut items) = (Vec::new(), Vec::new());
-        for argument in &arguments {
-            for column in &columns {
-                let array = self.call(column.function, vec![argument.clone()])?;
-                let ty = array.ty.and_then(element_type).ok_or_else(refusal)?;
-                let mut item = item_of(&Column::new(column.name.unwrap_or(&own_name), ty));
-                item.value.collation = argument.collation.clone();
-                items.push(item);
-                arrays.push(array.expr);
-            }
-        }
+        let is_one_call = name != "unnest" || arguments.len() == 1;
+        let own_name = alias.filter(|_| is_one_call).map_or(name.into(), |alias| identifier(&alias.name));
+        let (arrays, mut items): (Vec<_>, Vec<_>) =
+            self.columns_of_set(name, arguments, &own_name)?.into_iter().unzip();
         items.extend(has_ordinality.then(|| item_of(&Column::new("ordinality", Type::Int8))));
         self.add(Source::Arrays(arrays), items, Relation { has_plain_row: false, ..relation(None, name) }, alias)
     }
@@ -307,7 +285,7 @@ fn relation(schema: Option<&str>, name: &str) -> Relation {
 }
 
 /// A column's name and type. It has no value until it is [given a slot](QueryBinder::joined).
-fn item_of(column: &Column) -> Item {
+pub(super) fn item_of(column: &Column) -> Item {
     let collation = if is_collatable(column.ty) { Derivation::of_column(column) } else { Derivation::Default };
     let value = Typed { collation, declared: column.declared, ..Typed::new(Expr::Constant(Value::Null), column.ty) };
     Item { name: column.name.clone(), value }

@@ -32,8 +32,7 @@ impl Tree {
         let rows =
             Query { tables: take(&mut tree.query.tables), filter: take(&mut tree.query.filter), ..Query::default() };
         for aggregate @ Aggregate { slot, .. } in aggregates {
-            let (subqueries, keys, having) = Default::default();
-            let grouping = Some(Grouping { subqueries, keys, aggregates: vec![aggregate], having });
+            let grouping = Some(Grouping { aggregates: vec![aggregate], ..Grouping::default() });
             let arms = vec![Query { grouping, outputs: vec![Expr::Column(slot)], ..rows.clone() }];
             tree.slots[slot] = Slot::Column { is_used: true };
             tree.query.tables.push(Joined::new(Source::Queries { arms, admits: Admits::Nothing }, slot..slot + 1));

@@ -5,6 +5,7 @@
 //! - Nothing moves past LIMIT or OFFSET, past a sort key that may guard, or into a materialized WITH query.
 //! - Past GROUP BY, PARTITION BY or DISTINCT moves only a plain comparison of a key. It keeps or drops
 //!   each group whole, as it cannot tell `1.0` from `1.00`.
+//! - No condition on what a set-returning function gives moves before that.
 //! - Into a security barrier moves only a plain comparison, which cannot fail for a hidden row.
 
 use std::ops::Range;
@@ -15,7 +16,7 @@ use crate::scalar::Expr;
 
 /// `condition` in terms of the tables of `arm`, whose outputs fill `slots`. `None` if it may not move there.
 pub fn moved_into(arm: &Query, admits: Admits, slots: &Range<usize>, condition: &Expr) -> Option<Expr> {
-    let partitions = arm.windows.iter().map(|window| &window.partition);
+    let partitions = arm.windows.iter().map(|window| &window.over.partition);
     let mut key_lists =
         arm.grouping.iter().map(|grouping| &grouping.keys).chain(partitions).chain(&arm.distinct).peekable();
     let must_be_plain = admits == Admits::Leakproof || key_lists.peek().is_some();
@@ -27,7 +28,9 @@ pub fn moved_into(arm: &Query, admits: Admits, slots: &Range<usize>, condition: 
         && !read.is_empty()
         && (!must_be_plain || only_compares(condition, slots))
         && key_lists.all(has_all);
-    may_move.then(|| over_outputs(condition, arm, slots))
+    let reads_no_set =
+        |moved: &Expr| arm.unnested.iter().all(|it| columns_read(moved, &(it.slot..it.slot + 1)).is_empty());
+    may_move.then(|| over_outputs(condition, arm, slots)).filter(reads_no_set)
 }
 
 /// `expr` with each of `slots` replaced by the output of `arm` that fills it.

@@ -88,7 +88,7 @@ fn take_matches(condition: &Expr, tree: &mut Tree) -> Option<Matches> {
 fn correlations(query: &Query, tree: &Tree) -> Option<Matches> {
     // ORMs write `LIMIT 1`.
     let keeps_a_row = query.limit.as_ref().is_none_or(|limit| matches!(limit, Expr::Constant(Value::Int(1..))));
-    if query.grouping.is_some() || query.offset.is_some() || !keeps_a_row {
+    if query.grouping.is_some() || !query.unnested.is_empty() || query.offset.is_some() || !keeps_a_row {
         return None;
     }
     let is_own = |slot: &usize| query.tables.iter().any(|joined| joined.slots.contains(slot));

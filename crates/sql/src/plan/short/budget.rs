@@ -1,6 +1,6 @@
 //! How much a short plan may do before it is given up for a report.
 //!
-//! The bounds are near those of one batch of a streamed read, since neither lets go of its thread.
+//! The bounds are near those of one batch of a streamed read, since neither leaves its thread.
 //! They are also the most that a query can waste before it starts again.
 
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -52,11 +52,6 @@ impl Budget {
     /// a miss costs far less than the row that a lookup is priced for.
     pub fn open_partition(&mut self) -> SqlResult<()> {
         self.partitions.spend(1).map(|()| self.lookups.0 += 1)
-    }
-
-    /// Fails if a merge may not keep so many readers, each of which holds pages that no pool counts.
-    pub fn check_open_readers(&self, readers: usize) -> SqlResult<()> {
-        Allowance(128).check(readers)
     }
 }
 

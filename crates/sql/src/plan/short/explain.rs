@@ -38,6 +38,7 @@ fn describe(query: &Query, loops: &Loops, mut depth: usize, lines: &mut Vec<Stri
         (query.is_cut(), "Limit"),
         (query.distinct.is_some(), "Unique"),
         (loops.sorts, "Sort"),
+        (!query.unnested.is_empty(), "ProjectSet"),
         (!query.windows.is_empty(), "WindowAgg"),
         (query.grouping.is_some(), if loops.needs_one_row { "Aggregate of First Row" } else { "Aggregate" }),
         (loops.steps.len() > 1, "Nested Loop"),

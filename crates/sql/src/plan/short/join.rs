@@ -39,6 +39,20 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// The same, but each is visited once for each element of the query's [sets](crate::plan::tree::Unnested).
+    pub fn each_unnested_row(&mut self, nest: Nest<'a>, visit: Visit<'_, 'a>) -> SqlResult<()> {
+        let sets = &nest.query.unnested;
+        self.each_row(nest, &mut |run| {
+            for elements in run.rows_of_arrays(sets.iter().map(|set| &set.array))? {
+                sets.iter().zip(elements).for_each(|(set, element)| run.row[set.slot] = *element);
+                if !visit(run)? {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+    }
+
     /// Runs the first of `steps`, with the others within it. Returns whether more rows are wanted.
     #[inline]
     fn join(&mut self, nest: Nest<'a>, steps: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
@@ -52,6 +66,7 @@ impl<'a> Run<'a> {
             // Counting the rows is far cheaper than finding out by a lookup for each that they are too many.
             while let Some(row) = self.next_row(&mut rows)? {
                 ahead.push(row);
+                self.expect_lookups(ahead.len());
                 self.budget.lookups.check(ahead.len())?;
             }
         }
@@ -98,7 +113,7 @@ impl<'a> Run<'a> {
             }
             (Feed::Queries(arms), _) => self.rows_of_arms(arms, nest.rows_max)?,
             (_, Source::Values(rows)) => rows.iter().map(|row| self.fields(row.iter())).collect::<SqlResult<_>>()?,
-            (_, Source::Arrays(arrays)) => self.rows_of_arrays(arrays)?,
+            (_, Source::Arrays(arrays)) => self.rows_of_arrays(arrays.iter())?,
             _ => unreachable!("nothing else is computed"),
         };
         Ok(Rows::Listed(listed.into_iter()))
@@ -143,10 +158,10 @@ impl<'a> Run<'a> {
     }
 
     /// The elements of `arrays` side by side, and then their number. A shorter array goes on with NULLs.
-    fn rows_of_arrays(&mut self, arrays: &'a [Expr]) -> SqlResult<Vec<Fields<'a>>> {
+    fn rows_of_arrays(&mut self, arrays: impl ExactSizeIterator<Item = &'a Expr>) -> SqlResult<Vec<Fields<'a>>> {
         let elements =
             |&array| if let Field::Null = array { Ok(Vec::new()) } else { Ok(Array::decode(array)?.elements) };
-        let columns: Vec<_> = self.fields(arrays.iter())?.iter().map(elements).collect::<SqlResult<_>>()?;
+        let columns: Vec<_> = self.fields(arrays)?.iter().map(elements).collect::<SqlResult<_>>()?;
         let row = |place: usize| {
             let fields = self.new_fields(columns.len() + 1)?;
             let cells = columns.iter().map(|column| column.get(place).copied().unwrap_or(Field::Null));

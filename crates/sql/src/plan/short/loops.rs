@@ -8,7 +8,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use freshet_types::{SqlError, SqlResult, Value};
+use freshet_types::{SqlError, SqlResult, Table, Value};
 
 use super::partitions::Partitions;
 use super::way::{Planning, Target, Way};
@@ -46,6 +46,9 @@ pub struct Loops {
     pub rows: f64,
     /// About how many rows all the loops read.
     pub cost: f64,
+    /// How many rows the outermost loop is taken to read for that, and the most that a LIMIT is taken to let it.
+    pub first_rows: f64,
+    pub first_rows_max: f64,
 }
 
 /// One loop.
@@ -117,6 +120,11 @@ impl<'a> Planner<'a> {
 
     /// Fails if some table could only be searched.
     pub fn loops(&self, query: &Query, wanted: Wanted) -> SqlResult<Loops> {
+        self.loops_from(None, query, wanted)
+    }
+
+    /// The same, with the table `first` outermost, if one is given.
+    pub fn loops_from(&self, mut first: Option<usize>, query: &Query, wanted: Wanted) -> SqlResult<Loops> {
         let grouped_table = grouped_table(query);
         let is_limited =
             (!query.gathers() || grouped_table.is_some()) && (query.limit.is_some() || wanted == Wanted::UpToLimit);
@@ -124,7 +132,7 @@ impl<'a> Planner<'a> {
             Partial { query, unplaced: (0..query.tables.len()).collect(), pending: query.filter.clone(), is_limited };
         let (first_conditions, mut steps) = (partial.take_ready(), Vec::new());
         while !partial.unplaced.is_empty() {
-            steps.push(self.next_step(&mut partial)?);
+            steps.push(self.next_step(first.take(), &mut partial)?);
         }
         let needs_one_row = direct_to_extreme(query, &mut steps);
         let leads =
@@ -140,13 +148,15 @@ impl<'a> Planner<'a> {
             || query.filter.is_empty() && (takes_first || is_in_order && wanted == Wanted::Streamed);
         refuse(&[(steps.iter().skip(may_scan.into()).any(|step| step.feed.is_full_scan()), "a search here")])?;
 
+        let first_rows_max = match is_in_order && is_limited {
+            _ if takes_first => 1.0,
+            true => rows_until_limit(query),
+            false => f64::INFINITY,
+        };
+        let first_rows = steps.first().map_or(1.0, |step| step.feed.rows().min(first_rows_max).max(1.0));
         let (mut rows, mut cost) = (1.0, 0.0);
         for (depth, step) in steps.iter().enumerate() {
-            rows *= match depth {
-                0 if takes_first => 1.0,
-                0 if is_in_order && is_limited => step.feed.rows().min(rows_until_limit(query)),
-                _ => step.feed.rows().max(1.0),
-            };
+            rows *= if depth == 0 { first_rows } else { step.feed.rows().max(1.0) };
             cost += rows;
         }
         let keys = query.order.iter().map(|key| &key.value).chain(query.distinct.iter().flatten());
@@ -163,10 +173,12 @@ impl<'a> Planner<'a> {
             defers_outputs,
             rows,
             cost,
+            first_rows,
+            first_rows_max,
         })
     }
 
-    fn next_step(&self, partial: &mut Partial<'_>) -> SqlResult<Step> {
+    fn next_step(&self, chosen: Option<usize>, partial: &mut Partial<'_>) -> SqlResult<Step> {
         let query = partial.query;
         let may_stop_early =
             partial.is_limited && query.tables.len() > 1 && partial.unplaced.len() == query.tables.len();
@@ -180,7 +192,8 @@ impl<'a> Planner<'a> {
         };
         let by_rows =
             |left: &[f64; 2], right: &[f64; 2]| left[0].total_cmp(&right[0]).then(left[1].total_cmp(&right[1]));
-        let best = partial.unplaced.iter().filter_map(candidate).min_by(|left, right| by_rows(&left.0, &right.0));
+        let tables = if chosen.is_some() { chosen.as_slice() } else { &partial.unplaced };
+        let best = tables.iter().filter_map(candidate).min_by(|left, right| by_rows(&left.0, &right.0));
         let (_, table, mut feed) = best.ok_or_else(|| SqlError::unsupported("a search here"))?;
         partial.unplaced.retain(|&other| other != table);
 
@@ -249,6 +262,20 @@ impl<'a> Planner<'a> {
     }
 }
 
+impl Loops {
+    /// Visits the stored tables that the loops read, with one partition for all.
+    pub fn each_table(&self, visit: &mut impl FnMut(&Table)) {
+        for step in &self.steps {
+            match &step.feed {
+                Feed::Table(way) => visit(&way.table),
+                Feed::Partitions(partitions) => visit(&partitions.sample.table),
+                Feed::Queries(arms) => arms.iter().for_each(|arm| arm.loops.each_table(visit)),
+                Feed::Computed { .. } => {}
+            }
+        }
+    }
+}
+
 impl Partial<'_> {
     /// Whether `needs` has a column of a table that has no loop yet, other than `except`.
     fn awaits(&self, needs: &Needs, except: Option<usize>) -> bool {
@@ -299,7 +326,8 @@ impl Feed {
 /// The table whose rows the query's groups are, if it groups by one's whole key and nothing of any other.
 fn grouped_table(query: &Query) -> Option<usize> {
     let slot_of = |key: &Expr| if let Expr::Column(slot) = key { Some(*slot) } else { None };
-    let keys: Vec<_> = query.grouping.as_ref()?.keys.iter().map(slot_of).collect::<Option<_>>()?;
+    let grouping = query.grouping.as_ref().filter(|it| it.sets.is_empty() && query.windows.is_empty())?;
+    let keys: Vec<_> = grouping.keys.iter().map(slot_of).collect::<Option<_>>()?;
     query.tables.iter().position(|Joined { source, slots, .. }| {
         // The tables that inherit from one may repeat its keys.
         let Source::Table(table) = source else { return false };

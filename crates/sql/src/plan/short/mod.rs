@@ -22,6 +22,7 @@ mod groups;
 mod invariants;
 mod join;
 mod loops;
+mod orders;
 mod partition_rows;
 mod partitions;
 mod path;
@@ -51,6 +52,8 @@ use crate::scalar::{Expr, Scope};
 pub struct ShortPlan {
     tree: Tree,
     loops: Loops,
+    /// What a run [may take](orders) in their place.
+    other_orders: Vec<Loops>,
     /// The loops of each of the tree's subqueries.
     subqueries: Vec<Loops>,
     /// Whether the query, as it was written, reads one stored table and nothing else.
@@ -73,7 +76,13 @@ pub enum RowPlan {
 
 impl ShortPlan {
     /// Fails if some table could only be searched.
-    pub fn new(mut tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
+    pub fn new(tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
+        let plan = ShortPlan::likeliest(tree, planning)?;
+        Ok(ShortPlan { other_orders: orders::other_orders(&plan.tree, &plan.loops, planning), ..plan })
+    }
+
+    /// The best plan for typical values.
+    fn likeliest(mut tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
         let reads_one_row = |step: &Step| matches!(&step.feed, Feed::Queries(arms) if arms[0].loops.needs_one_row);
         if let Some(Ok(apart)) = tree.with_extremes_apart().map(|tree| ShortPlan::of(tree, false, planning))
             && apart.loops.steps.iter().all(reads_one_row)
@@ -83,7 +92,8 @@ impl ShortPlan {
         // A streamed table's slots must be the numbers of its columns, and an unused WITH query takes the first.
         let is_one_table =
             matches!(&tree.query.tables[..], [Joined { source: Source::Table(_), slots, .. }] if slots.start == 0);
-        if is_one_table && tree.subqueries.is_empty() && tree.query.distinct.is_none() && tree.query.windows.is_empty()
+        let Query { distinct, windows, unnested, .. } = &tree.query;
+        if is_one_table && tree.subqueries.is_empty() && distinct.is_none() && windows.is_empty() && unnested.is_empty()
         {
             return ShortPlan::of(tree, true, planning);
         }
@@ -103,7 +113,14 @@ impl ShortPlan {
         let wanted = |subquery: &Subquery| if let Usage::Exists = subquery.usage { Wanted::One } else { Wanted::All };
         let subqueries =
             tree.subqueries.iter().map(|it| planner.loops(&it.query, wanted(it))).collect::<SqlResult<_>>()?;
-        Ok(ShortPlan { tree, loops, subqueries, is_one_table, invariants: Invariants::default() })
+        Ok(ShortPlan {
+            tree,
+            loops,
+            other_orders: Vec::new(),
+            subqueries,
+            is_one_table,
+            invariants: Invariants::default(),
+        })
     }
 
     /// About how many rows a run reads.

@@ -12,12 +12,16 @@ use freshet_types::wire::Cursor;
 use freshet_types::{KeyRange, SqlResult, Table, TableId};
 use rustc_hash::FxHashSet;
 
+use super::budget::too_long;
 use super::partitions::{OwnRows, Partitions};
 use super::reader::Reader;
 use super::run::{Fields, Run, compare_rows};
 use crate::hierarchy::descendant;
 use crate::memory::Tally;
 use crate::plan::access::Keys;
+
+/// In one merge. Each holds pages that no pool counts.
+const OPEN_READERS_MAX: usize = 128;
 
 /// One pass over a hierarchy.
 pub struct PartitionRows<'a> {
@@ -48,6 +52,8 @@ enum Stream<'a> {
         is_backward: bool,
         current: Option<Box<Stream<'a>>>,
     },
+    /// One that a merge has had no room to keep open.
+    Closed,
     /// The last comes first.
     InTurn(Vec<Stream<'a>>),
     /// `heads` are in the reverse of the wanted order. `behind` have yet to be asked for their next row.
@@ -151,6 +157,7 @@ impl<'a> Pass<'a> {
         match stream {
             Stream::Own(reader, member) => Ok(run.next_of(reader)?.map(|bytes| MemberRow { bytes, member })),
             Stream::Sorted(rows) => Ok(rows.next()),
+            Stream::Closed => Err(too_long()),
             Stream::Children { parent, chosen, is_backward, current } => loop {
                 if let Some(row) = current.as_mut().map_or(Ok(None), |current| self.next(current, run))? {
                     return Ok(Some(row));
@@ -171,7 +178,10 @@ impl<'a> Pass<'a> {
                     let keys = self.keys(row, run)?;
                     let place = heads.partition_point(|head| compare_rows(&self.plan.order, head.keys, keys).is_ge());
                     heads.insert(place, Head { keys, row, rest });
-                    run.budget.check_open_readers(heads.len())?;
+                    // A LIMIT is likely to end the merge before it comes to a row that so many precede.
+                    if let Some(last) = heads.len().checked_sub(OPEN_READERS_MAX + 1) {
+                        heads[last.min(place)].rest = Stream::Closed;
+                    }
                 }
                 let Some(Head { row, rest, .. }) = heads.pop() else { return Ok(None) };
                 behind.push(rest);

@@ -20,6 +20,7 @@ use typed_arena::Arena;
 use super::ShortPlan;
 use super::budget::Budget;
 use super::loops::Loops;
+use super::orders::cheapest;
 use super::partitions::Member;
 use super::reader::{Reader, Store};
 use super::way::{Planning, Way};
@@ -58,6 +59,7 @@ pub struct Run<'a> {
     pub counted_ahead: u64,
     scratch: Vec<u8>,
     pub budget: Budget,
+    has_raised_budget: bool,
 }
 
 /// One SELECT's loops, as they are being run.
@@ -114,8 +116,9 @@ pub fn all_rows(
         counted_ahead: 0,
         scratch: Vec::new(),
         budget,
+        has_raised_budget: false,
     };
-    let rows = run.select(&plan.tree.query, &plan.loops, usize::MAX)?;
+    let rows = run.select(&plan.tree.query, cheapest(&plan.loops, &plan.other_orders, &**view, scope), usize::MAX)?;
     if is_small(&rows)
         && let Some(sent) = offer(&rows)
     {
@@ -183,8 +186,9 @@ impl<'a> Run<'a> {
             Ok(loops.sorts || rows.len() < end)
         };
         match &query.grouping {
+            _ if !query.windows.is_empty() => self.each_windowed_row(nest, &mut output)?,
             Some(grouping) => self.each_group(nest, grouping, &mut output)?,
-            None if query.gathers() => self.each_windowed_row(nest, &mut output)?,
+            None if !query.unnested.is_empty() => self.each_unnested_row(nest, &mut output)?,
             None => self.each_row(nest, &mut output)?,
         }
         if loops.sorts {
@@ -208,7 +212,17 @@ impl<'a> Run<'a> {
 
     /// Begins to read one table, by the values that the slots have now.
     pub fn open_reader(&mut self, way: &'a Way) -> SqlResult<Reader<'a>> {
+        self.expect_lookups(1);
         Reader::open(way, &self.row, &mut self.store, &mut self.budget)
+    }
+
+    /// If the budget has too few left, raises it to about what a report would spend on scanning the plan's tables.
+    pub fn expect_lookups(&mut self, count: usize) {
+        if self.budget.lookups.check(count).is_err() && !std::mem::replace(&mut self.has_raised_budget, true) {
+            for loops in self.plan.subqueries.iter().chain([&self.plan.loops]) {
+                loops.each_table(&mut |table| self.store.raise_budget(table, &mut self.budget));
+            }
+        }
     }
 
     /// The next encoded row of `reader`.

@@ -20,7 +20,7 @@ async fn statements_are_counted_by_shape_in_either_protocol_with_why_they_were_r
     for id in [3, 0] {
         ann.query(&prepared, &[&id]).await.unwrap();
     }
-    sql(&ann, "SELECT stddev(id) FROM orders; SELECT id FROM orders WHERE note = 'a' ORDER BY note, id DESC").await;
+    sql(&ann, "SELECT corr(id, id) FROM orders; SELECT id FROM orders WHERE note = 'a' ORDER BY note, id DESC").await;
     sql(&ann, "SELECT count(DISTINCT note) FROM orders WHERE id BETWEEN 1 AND 9000").await;
     ann.prepare(REFUSED).await.unwrap_err();
     answer(&ann, &format!("SELECT 1; {REFUSED}")).await.unwrap_err();
@@ -30,11 +30,11 @@ async fn statements_are_counted_by_shape_in_either_protocol_with_why_they_were_r
         "SELECT query, calls, rows, reports, report_reason, errors, refusals, last_sqlstate FROM pg_stat_statements
                   WHERE userid = 'ann'::regrole AND query LIKE '%orders%' ORDER BY query COLLATE \"C\"";
     let expected = [
+        "SELECT corr(id, id) FROM orders|1|1|1|it has a form that only reports run|0|0|",
         "SELECT count(DISTINCT note) FROM orders WHERE id BETWEEN $1 AND $2|1|1|1|it reads too many rows|0|0|",
         "SELECT id / $1 FROM orders WHERE id = $2|0|0|0||1|0|22012",
         "SELECT id FROM orders WHERE note = $1 ORDER BY note, id DESC|1|0|1|no key or index finds its rows|0|0|",
         "SELECT note FROM orders WHERE id = $1|4|3|0||0|0|",
-        "SELECT stddev(id) FROM orders|1|1|1|it has a form that only reports run|0|0|",
         "SELECT xpath($1, note::xml) FROM orders|0|0|0||2|2|0A000",
     ];
     assert_eq!(sql(&ann, counts).await, expected);
@@ -174,7 +174,7 @@ async fn explain_analyze_has_the_whole_time_and_that_of_a_scan() {
     let trio = Trio::start(SHOP).await;
     trio.assert_returns("orders").await;
     let replica = trio.replica.connect().await;
-    let report = sql(&replica, "EXPLAIN ANALYZE SELECT stddev(id) FROM orders").await;
+    let report = sql(&replica, "EXPLAIN ANALYZE SELECT corr(id, id) FROM orders").await;
     assert_mentions(
         report.iter().find(|line| line.contains("TableScan")).unwrap(),
         &["output_rows=9.00 K", "elapsed_compute="],

@@ -66,6 +66,62 @@ async fn joins_subqueries_and_groups_by_key_are_run_by_row() {
 }
 
 #[tokio::test]
+async fn statistics_windows_grouping_sets_and_set_functions_are_run_by_row() {
+    let (pair, script) = (shop().await, include_str!("statistics.sql"));
+    pair.compare(script).await;
+    let mut reports = Vec::new();
+    for query in script.lines() {
+        reports.extend((!pair.ends_by_row(query).await).then_some(query));
+    }
+    assert!(reports.is_empty(), "{reports:#?}");
+    let (source, replica) = (connect(&pair.source_url).await.unwrap(), pair.trio.replica.connect().await);
+    for (outputs, clauses) in [
+        ("sum(id) OVER (ROWS -1 PRECEDING)", ""),
+        ("ntile(0) OVER ()", ""),
+        ("sum(sum(id) OVER ()) OVER ()", ""),
+        ("sum(cost) OVER ()", "GROUP BY name"),
+        ("id", "GROUP BY id HAVING rank() OVER () > 0"),
+        ("rank() OVER w", "WINDOW w AS (), w AS ()"),
+        ("name", "GROUP BY ROLLUP (id)"),
+        ("grouping(name)", "GROUP BY ROLLUP (id)"),
+        ("percentile_cont(2) WITHIN GROUP (ORDER BY id)", ""),
+        ("CASE WHEN id > 0 THEN generate_series(1, id) END", ""),
+        ("id", "AND generate_series(1, id) > 0"),
+    ] {
+        let query = format!("SELECT {outputs} FROM goods WHERE id < 3 {clauses}");
+        let [theirs, ours] = [source.simple_query(&query).await, replica.simple_query(&query).await];
+        assert_eq!(ours.expect_err(&query).code(), theirs.unwrap_err().code(), "{query}");
+    }
+}
+
+/// Each of these would pass a run's first budget, and so become a report, if it were run as its plan's usual loops.
+#[tokio::test]
+async fn a_join_begins_where_its_values_leave_few_rows_and_may_do_more_beside_a_large_table() {
+    let pair = Pair::start().await;
+    pair.change(
+        "CREATE TABLE senders (town int, id int, PRIMARY KEY (town, id));
+         INSERT INTO senders SELECT least(id / 10, 9), id FROM generate_series(0, 19999) id;
+         CREATE TABLE parcels (id int PRIMARY KEY, sender int);
+         INSERT INTO parcels SELECT id, id % 20000 FROM generate_series(1, 400000) id;
+         CREATE INDEX ON parcels (sender)",
+    )
+    .await;
+    let join = "SELECT count(*), sum(p.id) FROM parcels p JOIN senders s ON s.id = p.sender WHERE";
+    for query in [
+        format!("{join} s.town = 9 AND p.id BETWEEN 5000 AND 5020"),
+        format!("{join} s.town = 3 AND p.id BETWEEN 1 AND 300000"),
+        "SELECT sum(p.id) FROM senders s, LATERAL (SELECT id FROM parcels WHERE id > s.id * 7 ORDER BY id LIMIT 1) p \
+         WHERE s.town = 9 AND s.id < 700"
+            .to_owned(),
+    ] {
+        wait_for(&query, async || pair.ends_by_row(&query).await.then_some(())).await;
+        // Not by `compare`, since as a report the last needs more memory than this replica has.
+        let (source, replica) = (connect(&pair.source_url).await.unwrap(), pair.trio.replica.connect().await);
+        assert_eq!(sql(&replica, &query).await, sql(&source, &query).await, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn a_literal_that_its_arm_of_a_union_sorts_or_groups_by_is_text() {
     let pair = shop().await;
     for clause in ["ORDER BY 1", "GROUP BY 1"] {
