@@ -12,6 +12,7 @@
 
 use std::sync::Arc;
 
+use crate::wide::RowMemory;
 use crate::{KeyRange, SqlResult};
 
 /// A digest of all that decides an index's entries: its definition, its inputs' places, types and
@@ -250,7 +251,7 @@ pub enum Found<'a> {
     /// The probe has no more rows.
     End,
     /// The index is not ready, the probe has wasted all that it may, a row's order cannot be told, or
-    /// the next row may be [wide](crate::wide). The reader must start again in another way.
+    /// the next row may be [wide](crate::wide) and there is no memory for it. The reader must start again in another way.
     GaveUp,
 }
 
@@ -266,6 +267,8 @@ pub struct IndexRead {
     pub waste_max: u64,
     /// Once this is raised, a probe that has entries to compute gives up.
     pub interrupt: Arc<dyn Interruptible>,
+    /// Asked before a wide row is read. With none, a probe gives up at such a row.
+    pub memory: Option<Arc<dyn RowMemory>>,
 }
 
 /// Whoever has asked for a probe or an estimate. One that finds rows unindexed computes their entries on the asker's own

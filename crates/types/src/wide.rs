@@ -12,6 +12,15 @@ use crate::{KeyRange, TableId};
 pub const ORDINARY_ROW_BYTES_MAX: usize = 256 << 10;
 const ENTRIES_MAX: usize = 1024;
 
+/// Memory that is given back when this is dropped.
+pub type RowClaim = Box<dyn Send + Sync>;
+
+/// Where a reader that cannot wait gets memory for a wide row.
+pub trait RowMemory: Send + Sync {
+    /// Room for a row of so many bytes, and for the copies that reading it makes. `None` if there is none now.
+    fn try_for_row(&self, row_bytes: usize) -> Option<RowClaim>;
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WideRows {
     /// Ascending, and disjoint.

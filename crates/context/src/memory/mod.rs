@@ -23,6 +23,8 @@
 //! and if that stays full too, its statement fails. A write that waits for a lock, with wide rows that cannot be parked,
 //! fails once another insists on its place. The last of the first share is [for logins](held::Use).
 //!
+//! A short run, or a probe of an index, cannot wait. It reads a wide row if there is room at once, and else gives up.
+//!
 //! Writers of wide rows go only as fast as jobs are admitted, so a reader borrows too, rather than queue behind them.
 
 mod backlog;
@@ -37,6 +39,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_syntax as syntax;
+use freshet_types::wide::{RowClaim, RowMemory};
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -193,6 +196,11 @@ impl Memory {
         place.map(Claim::queued).or_else(|| has_passed(LONG_ANSWER_DIVISOR).then(|| self.hold(bytes, purpose))?)
     }
 
+    /// For rows that a report has fetched through an index. Never waits.
+    pub fn for_fetched_rows(&self, bytes: usize) -> Option<Claim> {
+        self.hold(bytes, Use::ReadAhead)
+    }
+
     /// Adds to an answer's file. Returns false if there is no room. One that `runs_on` leaves some for those with a single batch.
     pub fn put_aside(&self, file: &mut Option<Backlog>, bytes: &[u8], runs_on: bool) -> bool {
         let files = &self.answer_files;
@@ -261,6 +269,13 @@ impl Memory {
             outcome = borrow => return outcome,
         }
         Ok(Claim::queued(place))
+    }
+}
+
+impl RowMemory for Memory {
+    fn try_for_row(&self, row_bytes: usize) -> Option<RowClaim> {
+        let place = self.rows.join(row_bytes * ROW_COPIES, None);
+        place.has_entered().then(|| Box::new(place) as RowClaim)
     }
 }
 

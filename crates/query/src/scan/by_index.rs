@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use freshet_sql::memory::Claim;
 use freshet_sql::plan::{Narrowest, narrowest_probe};
 use freshet_sql::scalar::Expr as Node;
 use freshet_sql::statement::Context;
 use freshet_types::database::Scan;
 use freshet_types::index::{Found, IndexRead};
-use freshet_types::{SqlResult, Table, Type};
+use freshet_types::{SqlResult, Table, Type, row};
 use freshet_value::compare::Comparison;
 use tokio::sync::OnceCell;
 use tokio::task::coop::consume_budget;
@@ -31,14 +32,19 @@ const SCANNED_ROWS_PER_FETCH: usize = 500;
 const FETCHES_PER_KEY: usize = 256;
 /// So many keys are always worth an estimate.
 const KEYS_MIN: usize = 4;
-/// The pool does not see the rows that have been fetched.
-const FETCHED_BYTES_MAX: usize = 2 << 20;
+/// The pool does not see the first so many bytes of the rows that have been fetched.
+const UNCLAIMED_BYTES_MAX: usize = 2 << 20;
+const FETCHED_BYTES_MAX: usize = 64 << 20;
 const FETCHED_ROWS_MAX: usize = 16_384;
 /// How many versions a probe may look at in vain.
 const WASTE_MAX: u64 = 100_000;
 
-/// A key and a row.
-type Fetched = (Vec<u8>, Vec<u8>);
+#[derive(Default)]
+struct Fetched {
+    /// Each has its key, and of its row only the columns that are read.
+    rows: Vec<(Vec<u8>, Vec<u8>)>,
+    claims: Vec<Claim>,
+}
 
 /// The partitions of one scan share it.
 pub struct ByIndex {
@@ -48,7 +54,7 @@ pub struct ByIndex {
     places: Arc<[usize]>,
     rows_max: usize,
     context: Arc<Context>,
-    fetched: OnceCell<Option<Arc<[Fetched]>>>,
+    fetched: OnceCell<Option<Arc<Fetched>>>,
 }
 
 impl ByIndex {
@@ -67,6 +73,7 @@ impl ByIndex {
         let conditions = filters.iter().filter_map(|filter| Some(raised(filter, &source.table)?.0)).collect();
         let mut places = Vec::from_iter(projection.iter().map(|&index| stored_place(&source.table, index)));
         places.sort_unstable();
+        places.dedup();
         let (source, places) = (source.clone(), places.into());
         Some(Arc::new(ByIndex { source, conditions, places, rows_max, context, fetched: OnceCell::new() }))
     }
@@ -76,8 +83,8 @@ impl ByIndex {
     pub async fn scan(&self, partition: usize, keys: &[(usize, Vec<ArrayRef>)]) -> SqlResult<Option<Box<dyn Scan>>> {
         let fetched =
             self.fetched.get_or_try_init(async || self.fetch(keys).await.map(|rows| rows.map(Arc::from))).await?;
-        let rows = fetched.clone().map(|rows| if partition == 0 { rows } else { Arc::default() });
-        Ok(rows.map(|rows| Box::new(FetchedRows { rows, given: 0 }) as _))
+        let fetched = fetched.clone().map(|rows| if partition == 0 { rows } else { Arc::default() });
+        Ok(fetched.map(|fetched| Box::new(FetchedRows { fetched, given: 0 }) as _))
     }
 
     /// Whether the scan has begun, and goes through an index.
@@ -85,7 +92,7 @@ impl ByIndex {
         matches!(self.fetched.get(), Some(Some(_)))
     }
 
-    async fn fetch(&self, keys: &[(usize, Vec<ArrayRef>)]) -> SqlResult<Option<Vec<Fetched>>> {
+    async fn fetch(&self, keys: &[(usize, Vec<ArrayRef>)]) -> SqlResult<Option<Fetched>> {
         let StoredTable { view, table } = &self.source;
         let are_few = |values: &[ArrayRef]| {
             values.iter().map(Array::len).sum::<usize>() <= self.rows_max.div_ceil(FETCHES_PER_KEY).max(KEYS_MIN)
@@ -104,19 +111,28 @@ impl ByIndex {
             places: Some(self.places.clone()),
             waste_max: WASTE_MAX,
             interrupt: Arc::new(self.context.interrupt.clone()),
+            memory: Some(self.context.runtime.memory.clone()),
         };
         let Some(mut scan) = view.scan_index(table.id, read) else { return Ok(None) };
         scan.seek(probe);
-        let (mut rows, mut bytes) = (Vec::<Fetched>::new(), 0);
-        while bytes <= FETCHED_BYTES_MAX && rows.len() <= self.rows_max {
+        let (mut fetched, mut bytes, mut allowed_bytes) = (Fetched::default(), 0, UNCLAIMED_BYTES_MAX);
+        while bytes <= FETCHED_BYTES_MAX && fetched.rows.len() <= self.rows_max {
             match scan.next()? {
                 Found::Row { key, row } => {
-                    bytes += size_of::<Fetched>() + key.len() + row.len();
-                    rows.push((key.to_vec(), row.to_vec()));
+                    let mut projected = Vec::new();
+                    row::project(row, &self.places, &mut projected)?;
+                    bytes += 2 * size_of::<Vec<u8>>() + key.len() + projected.capacity();
+                    if bytes > allowed_bytes {
+                        let more = (bytes - allowed_bytes).max(UNCLAIMED_BYTES_MAX);
+                        let Some(claim) = self.context.runtime.memory.for_fetched_rows(more) else { break };
+                        fetched.claims.push(claim);
+                        allowed_bytes += more;
+                    }
+                    fetched.rows.push((key.to_vec(), projected));
                 }
                 Found::End => {
-                    rows.sort_unstable();
-                    return Ok(Some(rows));
+                    fetched.rows.sort_unstable();
+                    return Ok(Some(fetched));
                 }
                 Found::GaveUp => break,
             }
@@ -190,13 +206,13 @@ fn raised(expr: &Expr, table: &Table) -> Option<(Node, Type)> {
 }
 
 struct FetchedRows {
-    rows: Arc<[Fetched]>,
+    fetched: Arc<Fetched>,
     given: usize,
 }
 
 impl Scan for FetchedRows {
     fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>> {
         self.given += 1;
-        Ok(self.rows.get(self.given - 1).map(|(key, row)| (&key[..], &row[..])))
+        Ok(self.fetched.rows.get(self.given - 1).map(|(key, row)| (&key[..], &row[..])))
     }
 }

@@ -10,6 +10,7 @@ use freshet_types::database::{IndexSource, View};
 use freshet_types::index::{EntryRange, Found, Index, IndexRead, Interruptible, Order, Probe};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
+use freshet_types::wide::{RowClaim, RowMemory};
 use freshet_types::{Change, Column, Lsn, Op, Table, TableId, Type, Value, Xid, row};
 use rand::prelude::*;
 
@@ -223,7 +224,7 @@ fn after_a_purge_a_probe_checks_few_of_the_deleted_rows_and_the_next_passes_them
         let first = |snapshot: &Snapshot, order, waste_max| {
             let mut scan = snapshot.scan_index(
                 TABLE,
-                IndexRead { index: index.clone(), places: None, waste_max, interrupt: Arc::new(()) },
+                IndexRead { index: index.clone(), places: None, waste_max, interrupt: Arc::new(()), memory: None },
             )?;
             scan.seek(Probe { ranges: vec![EntryRange::default()], order, ..Probe::default() });
             let Found::Row { row, .. } = scan.next().unwrap() else { return None };
@@ -265,8 +266,13 @@ fn rows_are_found_among_the_segments_of_many_scattered_jobs_before_and_after_eac
 
 /// How many rows have this value, and how many of those a probe that needs only the index has had to fetch.
 fn count_by_index(snapshot: &Snapshot, index: &Arc<dyn Index>, value: i64) -> (usize, usize) {
-    let read =
-        IndexRead { index: index.clone(), places: Some([].into()), waste_max: u64::MAX, interrupt: Arc::new(()) };
+    let read = IndexRead {
+        index: index.clone(),
+        places: Some([].into()),
+        waste_max: u64::MAX,
+        interrupt: Arc::new(()),
+        memory: None,
+    };
     let (mut scan, mut rows, mut fetched) = (snapshot.scan_index(TABLE, read).unwrap(), 0, 0);
     scan.seek(Probe { needs_no_keys: true, ..equal_to(value) });
     while let Found::Row { key, .. } = scan.next().unwrap() {
@@ -353,6 +359,16 @@ fn stale_entries_of_a_segment_pay_for_its_fold() {
     });
 }
 
+/// Has room for any row. Each claim is a reference to the same thing.
+#[derive(Default)]
+struct Claims(Arc<()>);
+
+impl RowMemory for Claims {
+    fn try_for_row(&self, _: usize) -> Option<RowClaim> {
+        Some(Box::new(self.0.clone()))
+    }
+}
+
 #[test]
 fn wide_rows_and_values_left_as_before_are_indexed_by_what_they_hold() {
     rig::on_both_engines(async |rig| {
@@ -380,6 +396,23 @@ fn wide_rows_and_values_left_as_before_are_indexed_by_what_they_hold() {
         })
         .await;
         assert_eq!(feeder.count(&length, 600_000, 100), None, "a wide row is found, and left to a reader with room");
+        let memory = Arc::new(Claims::default());
+        let read = IndexRead {
+            index: length.clone(),
+            places: None,
+            waste_max: 100,
+            interrupt: Arc::new(()),
+            memory: Some(memory.clone()),
+        };
+        let mut scan = feeder.store.snapshot().scan_index(TABLE, read).unwrap();
+        scan.seek(equal_to(600_000));
+        for _ in 0..2 {
+            assert!(matches!(scan.next().unwrap(), Found::Row { row, .. } if row.len() > 600_000));
+            assert_eq!(Arc::strong_count(&memory.0), 2, "a probe has one claim while it holds a wide row");
+        }
+        assert_eq!(scan.next().unwrap(), Found::End);
+        drop(scan);
+        assert_eq!(Arc::strong_count(&memory.0), 1);
     });
 }
 
@@ -442,7 +475,10 @@ fn a_probe_loses_no_copied_row_to_a_fold_that_comes_in_its_midst() {
         until("the index is built", || is_built(&feeder.store.snapshot(), TABLE, &index)).await;
         let snapshot = feeder.store.snapshot();
         let mut scan = snapshot
-            .scan_index(TABLE, IndexRead { index, places: None, waste_max: u64::MAX, interrupt: Arc::new(()) })
+            .scan_index(
+                TABLE,
+                IndexRead { index, places: None, waste_max: u64::MAX, interrupt: Arc::new(()), memory: None },
+            )
             .unwrap();
         scan.seek(equal_to(7));
         assert!(matches!(scan.next().unwrap(), Found::Row { .. }));
@@ -486,7 +522,7 @@ fn a_probe_that_computes_missing_entries_stops_at_an_interrupt() {
                 feeder.apply(loaded);
             }
             let interrupt = Arc::new(AfterTenRows(computed_rows.clone()));
-            let read = IndexRead { index, places: None, waste_max: u64::MAX, interrupt };
+            let read = IndexRead { index, places: None, waste_max: u64::MAX, interrupt, memory: None };
             let mut scan = feeder.store.snapshot().scan_index(TABLE, read).unwrap();
             scan.seek(equal_to(7));
             assert!(matches!(scan.next().unwrap(), Found::GaveUp));

@@ -97,7 +97,10 @@ pub fn read(
     waste_max: u64,
 ) -> Option<Vec<KeyedRow>> {
     let mut scan = snapshot
-        .scan_index(table, IndexRead { index: index.clone(), places: None, waste_max, interrupt: Arc::new(()) })
+        .scan_index(
+            table,
+            IndexRead { index: index.clone(), places: None, waste_max, interrupt: Arc::new(()), memory: None },
+        )
         .unwrap();
     scan.seek(probe);
     let mut rows = Vec::new();

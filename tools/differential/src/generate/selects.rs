@@ -54,7 +54,7 @@ impl Generator<'_> {
         if (!self.is_keyed || self.is_nested) && self.chance(14) {
             let families: Vec<_> = select.columns.iter().map(|column| column.family).collect();
             let operator = self.expand(match self.is_nested {
-                true => "«UNION|UNION ALL|UNION ALL|INTERSECT|EXCEPT»",
+                true => "«UNION|UNION|UNION ALL|UNION ALL|UNION ALL|INTERSECT|EXCEPT»",
                 false => "«UNION|INTERSECT|EXCEPT»«| ALL»",
             });
             let right = self.block(&Scope { subqueries: 0, ..outer.clone() }, Some(&families));

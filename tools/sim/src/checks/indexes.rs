@@ -52,9 +52,10 @@ pub fn check(scene: &Scene, host: &str, view: &dyn View, shown: &State) -> Verdi
     let (name, index) = (scene.pick(&TABLES), Arc::new(ByStamp) as Arc<dyn Index>);
     let Some(table) = shown.table(name).map(|table| table.id) else { return Ok(()) };
     let is_built = view.estimate_index(table, &index, &[], &()).is_some_and(|estimate| estimate.unindexed == 0);
-    let Some(mut scan) =
-        view.scan_index(table, IndexRead { index, places: None, waste_max: u64::MAX, interrupt: Arc::new(()) })
-    else {
+    let Some(mut scan) = view.scan_index(
+        table,
+        IndexRead { index, places: None, waste_max: u64::MAX, interrupt: Arc::new(()), memory: None },
+    ) else {
         return Ok(());
     };
     let range =

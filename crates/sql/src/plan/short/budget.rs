@@ -23,6 +23,8 @@ pub struct Budget {
     pub bytes: Allowance,
     /// The footprint of the answer, which outlasts the run.
     pub answer_bytes: Allowance,
+    /// Whether a row may be read by its key though it is wide, and so may be too large to keep.
+    pub takes_wide_rows: bool,
 }
 
 impl Default for Budget {
@@ -34,6 +36,7 @@ impl Default for Budget {
             comparisons: Allowance(1 << 16),
             bytes: Allowance(2 << 20),
             answer_bytes: Allowance(BATCH_BYTES_MAX),
+            takes_wide_rows: true,
         }
     }
 }
@@ -45,7 +48,8 @@ impl Budget {
     /// For a run that is only a quicker way to what streaming would give, so that little is lost if it is given up.
     pub fn for_a_try() -> Budget {
         let (rows, bytes) = (Allowance(TRIED_ROWS_MAX), Allowance(256 << 10));
-        Budget { lookups: Allowance(128), rows, bytes, answer_bytes: Allowance(256 << 10), ..Budget::default() }
+        let (lookups, answer_bytes) = (Allowance(128), Allowance(256 << 10));
+        Budget { lookups, rows, bytes, answer_bytes, takes_wide_rows: false, ..Budget::default() }
     }
 
     /// Pays for a partition and for one lookup in it. A key that cannot prune is sought in each, and

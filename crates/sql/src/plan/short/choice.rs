@@ -171,7 +171,9 @@ impl<'a> Chooser<'a, '_> {
 impl Contents for Chooser<'_, '_> {
     fn starts(&self, search: &Search, mut ranges: Vec<EntryRange>, part: usize) -> SqlResult<Option<Vec<Vec<u8>>>> {
         let interrupt = Arc::new(self.scope.context.interrupt.clone());
-        let read = IndexRead { index: search.index.clone(), places: None, waste_max: SKIP_WASTE_MAX, interrupt };
+        let memory = Some(self.scope.context.runtime.memory.clone() as _);
+        let read =
+            IndexRead { index: search.index.clone(), places: None, waste_max: SKIP_WASTE_MAX, interrupt, memory };
         let Some(mut scan) = self.view.scan_index(self.way.table.id, read) else { return Ok(None) };
         let (mut starts, mut entries) = (Vec::new(), Entries::default());
         while starts.len() <= SKIPPED_VALUES_MAX {

@@ -8,7 +8,8 @@ use std::vec;
 use bumpalo::Bump;
 use freshet_types::database::{Finder, Scan, View};
 use freshet_types::index::{Found, IndexRead, IndexScan, Probe};
-use freshet_types::{KeyRange, SqlResult, Table, TableId, WideRows};
+use freshet_types::wide::{RowClaim, RowMemory};
+use freshet_types::{KeyRange, SqlResult, Table, TableId, WideRows, row};
 
 use super::budget::{Budget, too_long};
 use super::choice::Read;
@@ -32,8 +33,12 @@ const COUNTED_PER_FETCHED: u64 = 64;
 const COUNTED_AT_ONCE_MAX: u64 = 4096;
 /// The [work](note_work) of seeking one key or row. That of the next row in a range is 1.
 const LOOKUP_WORK: usize = 4;
+/// Reading so many bytes of a row is one more unit.
+const BYTES_FOR_A_UNIT: usize = 2048;
 /// Each holds a few pages that no pool counts, and a run may go through thousands of partitions.
 const IDLE_SCANS_MAX: usize = 16;
+/// A row that is longer than this is kept without the columns that the statement does not name.
+const WHOLE_ROW_BYTES_MAX: usize = 128;
 
 /// What all the readers of one run share.
 pub struct Store<'a> {
@@ -46,6 +51,8 @@ pub struct Store<'a> {
     idle_scans: Option<IdleScans>,
     /// By how many rows the budget has been raised.
     extra_rows: usize,
+    /// The last row, without its unused columns.
+    projected: Vec<u8>,
 }
 
 /// Scans that no read is using, each with the address of its search, which outlasts the run.
@@ -101,7 +108,15 @@ impl Fetch<'_> {
 impl<'a> Store<'a> {
     /// Rows that are read from `view` are copied to `arena`.
     pub fn new(view: &'a Arc<dyn View>, scope: Scope<'a>, arena: &'a Bump) -> Store<'a> {
-        Store { view, wide_rows: view.wide_rows(), scope, arena, idle_scans: None, extra_rows: 0 }
+        Store {
+            view,
+            wide_rows: view.wide_rows(),
+            scope,
+            arena,
+            idle_scans: None,
+            extra_rows: 0,
+            projected: Vec::new(),
+        }
     }
 
     /// Raises the budget to about what a report would spend on scanning `table`, as it has no indexes.
@@ -112,6 +127,16 @@ impl<'a> Store<'a> {
         budget.rows.raise(more);
         budget.lookups.raise(more / 4);
         budget.bytes.raise(more * EXTRA_BYTES_PER_ROW);
+    }
+
+    /// Room for the widest row that a read by keys may meet, if any is wide. A probe claims its own.
+    pub(super) fn room_for(&self, way: &Way, read: &Read<'_>, budget: &Budget) -> SqlResult<Option<RowClaim>> {
+        let (Some(wide), Read::Keys { keys, .. }) = (&self.wide_rows, read) else { return Ok(None) };
+        match keys.widest_row(way.table.id, wide) {
+            0 => Ok(None),
+            _ if !budget.takes_wide_rows => Err(too_long()),
+            bytes => self.scope.context.runtime.memory.try_for_row(bytes).map(Some).ok_or_else(too_long),
+        }
     }
 
     pub(super) fn begin(
@@ -127,10 +152,6 @@ impl<'a> Store<'a> {
             Read::Probe(search, probe) => (search, probe),
             Read::Keys { keys, descending } => {
                 budget.lookups.spend(keys.count().max(1))?;
-                // A wide row may be read only with memory that has to be waited for.
-                if self.wide_rows.as_ref().is_some_and(|wide| keys.widest_row(table, wide) > 0) {
-                    return Err(too_long());
-                }
                 return Ok(match keys {
                     Keys::One(key) => Fetch::Key(table, Some(key)),
                     Keys::List(mut keys) => {
@@ -155,7 +176,8 @@ impl<'a> Store<'a> {
         let kept = idle.borrow_mut().extract_if(.., |(other, _)| std::ptr::eq(*other, search)).next();
         let new = || {
             let (index, interrupt) = (search.index.clone(), Arc::new(self.scope.context.interrupt.clone()));
-            let read = IndexRead { index, places: way.places.clone(), waste_max: WASTE_MAX, interrupt };
+            let memory = self.wide_rows.is_some().then(|| self.scope.context.runtime.memory.clone() as _);
+            let read = IndexRead { index, places: way.places.clone(), waste_max: WASTE_MAX, interrupt, memory };
             self.view.scan_index(table, read)
         };
         let mut scan = kept.map(|(_, scan)| scan).or_else(new).ok_or_else(too_long)?;
@@ -166,14 +188,24 @@ impl<'a> Store<'a> {
     /// The next row of a read. `None` at its end.
     pub(super) fn fetch(
         &mut self,
+        way: &Way,
         fetch: &mut Fetch<'a>,
         wants_key: bool,
         expected_rows: usize,
         budget: &mut Budget,
     ) -> SqlResult<Option<Fetched<'a>>> {
-        let arena = self.arena;
+        let (arena, projected) = (self.arena, &mut self.projected);
+        let places = way.places.as_deref().filter(|_| way.has_unused_columns);
         let mut keep = |key: &[u8], row: &[u8]| {
             let key = if wants_key { key } else { &[] };
+            let row = match places {
+                Some(places) if row.len() > WHOLE_ROW_BYTES_MAX => {
+                    note_work(row.len() / BYTES_FOR_A_UNIT);
+                    projected.clear();
+                    row::project(row, places, projected).map(|()| &projected[..])?
+                }
+                _ => row,
+            };
             budget.rows.spend(1)?;
             budget.bytes.spend(key.len() + row.len())?;
             Ok(Some(Fetched { key: arena.alloc_slice_copy(key), row: arena.alloc_slice_copy(row) }))

@@ -16,7 +16,8 @@ use freshet_value::error::mistyped;
 use freshet_value::interval;
 use freshet_value::locale::Locale;
 
-use super::run::{Fields, Key, Nest, Run, Visit, compare_rows};
+use super::key::{Fields, Key};
+use super::run::{Nest, Run, Visit, compare_rows};
 use crate::plan::tree::{Aggregate, Fold, Grouping};
 use crate::scalar::Moments;
 

@@ -2,17 +2,20 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::vec;
+use std::{slice, vec};
 
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{SqlResult, Table};
 use freshet_value::array::Array;
 
+use super::kept::{HeldRow, JoinKeys, KeptRow, with_keys};
+use super::key::{Fields, Key};
 use super::loops::{Arm, Feed, Step, Wanted};
 use super::partition_rows::{MemberRow, PartitionRows};
 use super::reader::Reader;
-use super::run::{Fields, Key, Nest, Run, Visit};
+use super::run::{Nest, Run, Visit};
+use crate::placement::note_work;
 use crate::plan::tree::Source;
 use crate::scalar::Expr;
 
@@ -21,13 +24,13 @@ enum Rows<'a> {
     Table(Reader<'a>, &'a Table),
     Partitions(PartitionRows<'a>),
     Listed(vec::IntoIter<Fields<'a>>),
+    Kept(slice::Iter<'a, KeptRow<'a>>),
 }
 
 #[derive(Clone, Copy)]
 enum Row<'a> {
-    Encoded(&'a [u8], &'a Table),
+    Held(HeldRow<'a>),
     OfMember(MemberRow<'a>),
-    Decoded(Fields<'a>),
 }
 
 impl<'a> Run<'a> {
@@ -61,8 +64,13 @@ impl<'a> Run<'a> {
 
     fn run_loop(&mut self, nest: Nest<'a>, step: &'a Step, inner: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
         let joined = &nest.query.tables[step.table];
-        let (mut rows, mut ahead) = (self.open(nest, step)?, Vec::new());
-        if !nest.stops_early && !inner.is_empty() {
+        let passed = step.kept_by.as_ref().and_then(|_| self.passed.iter().position(|it| std::ptr::eq(it.0, step)));
+        let mut rows = match step.kept_by.as_ref().zip(passed) {
+            Some((keys, passed)) => Rows::Kept(self.kept_rows(nest, keys, passed)?.iter()),
+            None => self.open(nest, step)?,
+        };
+        let mut ahead = Vec::new();
+        if !nest.stops_early && inner.iter().any(|step| step.kept_by.is_none()) {
             // Counting the rows is far cheaper than finding out by a lookup for each that they are too many.
             while let Some(row) = self.next_row(&mut rows)? {
                 ahead.push(row);
@@ -87,11 +95,47 @@ impl<'a> Run<'a> {
                 return Ok(false);
             }
         }
+        if step.kept_by.is_some() && passed.is_none() {
+            self.passed.push((step, None));
+        }
         if has_match || !joined.is_left_joined {
             return Ok(true);
         }
         self.row[step.slots.clone()].fill(Field::Null);
         Ok(!self.all_hold(&step.conditions)? || self.join(nest, inner, visit)?)
+    }
+
+    /// The rows that may join those in the slots, of the loop at this place among those that have [passed](Run::passed).
+    fn kept_rows(&mut self, nest: Nest<'a>, keys: &'a JoinKeys, passed: usize) -> SqlResult<&'a [KeptRow<'a>]> {
+        let all = match self.passed[passed] {
+            (_, Some(all)) => all,
+            (step, None) => {
+                let all = self.sorted_rows(nest, step, &keys.own)?;
+                self.passed[passed].1.insert(all)
+            }
+        };
+        Ok(with_keys(all, self.fields(keys.sought.iter())?))
+    }
+
+    /// All the rows of a loop's feed, in the order of their `keys`. A row in which one is NULL joins nothing, and is left out.
+    fn sorted_rows(&mut self, nest: Nest<'a>, step: &'a Step, keys: &'a [Expr]) -> SqlResult<&'a [KeptRow<'a>]> {
+        let (mut rows, mut kept) = (self.open(nest, step)?, Vec::new());
+        while let Some(row) = self.next_row(&mut rows)? {
+            self.fill_slots(step, row)?;
+            let held = match row {
+                Row::Held(held) => held,
+                Row::OfMember(_) => {
+                    let fields = self.new_fields(step.slots.len())?;
+                    fields.copy_from_slice(&self.row[step.slots.clone()]);
+                    HeldRow::Decoded(fields)
+                }
+            };
+            self.budget.bytes.spend(size_of::<KeptRow>())?;
+            let keys = self.fields(keys.iter())?;
+            kept.extend((!keys.contains(&Field::Null)).then_some((keys, held)));
+        }
+        kept.sort_by_key(|&(keys, _)| Key(keys));
+        Ok(self.arena.alloc_slice_copy(&kept))
     }
 
     fn open(&mut self, nest: Nest<'a>, step: &'a Step) -> SqlResult<Rows<'a>> {
@@ -173,27 +217,31 @@ impl<'a> Run<'a> {
 
     fn next_row(&mut self, rows: &mut Rows<'a>) -> SqlResult<Option<Row<'a>>> {
         Ok(match rows {
-            Rows::Table(reader, table) => self.next_of(reader)?.map(|row| Row::Encoded(row, table)),
+            Rows::Table(reader, table) => self.next_of(reader)?.map(|row| Row::Held(HeldRow::Encoded(row, table))),
             Rows::Partitions(rows) => rows.next(self)?.map(Row::OfMember),
-            Rows::Listed(rows) => {
-                self.planning.context.interrupt.check()?;
-                self.budget.comparisons.spend(1)?;
-                rows.next().map(Row::Decoded)
-            }
+            Rows::Listed(rows) => self.pay_for_visit().map(|()| rows.next().map(HeldRow::Decoded).map(Row::Held))?,
+            Rows::Kept(rows) => self.pay_for_visit().map(|()| rows.next().map(|&(_, row)| Row::Held(row)))?,
         })
+    }
+
+    /// For a row that is in memory already.
+    fn pay_for_visit(&mut self) -> SqlResult<()> {
+        note_work(1);
+        self.planning.context.interrupt.check()?;
+        self.budget.comparisons.spend(1)
     }
 
     fn fill_slots(&mut self, step: &Step, row: Row<'a>) -> SqlResult<()> {
         let slots = &mut self.row[step.slots.clone()];
         match row {
-            Row::Encoded(row, table) => {
+            Row::Held(HeldRow::Encoded(row, table)) => {
                 let mut cursor = Cursor(row);
                 for (field, column) in slots.iter_mut().zip(&table.columns) {
                     *field = column.read(&mut cursor)?;
                 }
             }
             Row::OfMember(row) => row.fill_slots(self)?,
-            Row::Decoded(fields) => slots.copy_from_slice(&fields[..slots.len()]),
+            Row::Held(HeldRow::Decoded(fields)) => slots.copy_from_slice(&fields[..slots.len()]),
         }
         Ok(())
     }

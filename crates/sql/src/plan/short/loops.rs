@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use freshet_types::{SqlError, SqlResult, Table, Value};
 
+use super::kept::JoinKeys;
 use super::partitions::Partitions;
 use super::way::{Planning, Target, Way};
 use crate::plan::order::SortKey;
@@ -62,6 +63,8 @@ pub struct Step {
     pub slots: Range<usize>,
     /// Asked of each row, and of a left join's row of NULLs.
     pub conditions: Vec<Condition>,
+    /// `None` unless the loop may run again, and its feed would then give the same rows.
+    pub kept_by: Option<JoinKeys>,
 }
 
 /// How a loop gets its rows.
@@ -163,6 +166,14 @@ impl<'a> Planner<'a> {
         let can_defer = sorts && query.is_cut() && !query.gathers() && self.needs(keys).subqueries.is_empty();
         let defers_outputs = can_defer && !query.output_subqueries.is_empty();
         let only_counts = prepare_to_count(query, &mut steps);
+        // Keeping rows computes their keys before any condition is asked, which a function could tell.
+        if !only_counts && !self.tree.runs_routines {
+            for step in steps.iter_mut().skip(std::ptr::eq(query, &self.tree.query).into()) {
+                let joined = &query.tables[step.table];
+                let conditions = if joined.is_left_joined { &joined.on } else { &step.conditions };
+                step.kept_by = step.feed.is_constant(joined).then(|| JoinKeys::among(conditions, joined));
+            }
+        }
         Ok(Loops {
             first_conditions,
             steps,
@@ -217,6 +228,7 @@ impl<'a> Planner<'a> {
             feed_subqueries,
             slots: slots.start..slots.start + width,
             conditions: partial.take_ready(),
+            kept_by: None,
         })
     }
 
@@ -300,6 +312,16 @@ impl Feed {
             Feed::Partitions(partitions) => partitions.sample.rows(),
             Feed::Queries(arms) => arms.iter().map(|arm| arm.loops.rows).sum(),
             Feed::Computed { rows } => *rows,
+        }
+    }
+
+    /// Whether it reads no slot, and so gives the same rows all through a run.
+    fn is_constant(&self, joined: &Joined) -> bool {
+        match self {
+            Feed::Table(way) => way.outer_slots.is_empty(),
+            Feed::Partitions(partitions) => partitions.values().next().is_none(),
+            Feed::Queries(arms) => arms.iter().all(|arm| arm.is_constant),
+            Feed::Computed { .. } => joined.needs.slots.is_empty(),
         }
     }
 

@@ -21,6 +21,8 @@ mod fetch;
 mod groups;
 mod invariants;
 mod join;
+mod kept;
+mod key;
 mod loops;
 mod orders;
 mod partition_rows;

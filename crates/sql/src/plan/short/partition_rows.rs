@@ -13,9 +13,10 @@ use freshet_types::{KeyRange, SqlResult, Table, TableId};
 use rustc_hash::FxHashSet;
 
 use super::budget::too_long;
+use super::key::Fields;
 use super::partitions::{OwnRows, Partitions};
 use super::reader::Reader;
-use super::run::{Fields, Run, compare_rows};
+use super::run::{Run, compare_rows};
 use crate::hierarchy::descendant;
 use crate::memory::Tally;
 use crate::plan::access::Keys;

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use freshet_types::row::Field;
+use freshet_types::wide::RowClaim;
 use freshet_types::wire::Cursor;
 use freshet_types::{SqlResult, Value};
 use rustc_hash::FxHashSet;
@@ -31,6 +32,8 @@ pub struct Reader<'a> {
     outer_row: &'a [Field<'a>],
     opened: Opened<'a>,
     fetch: Option<Fetch<'a>>,
+    /// For the wide rows that `fetch` may meet.
+    room: Option<RowClaim>,
     fetched_rows: usize,
     /// How many rows the loop is likely to take at most.
     pub expected_rows: usize,
@@ -57,6 +60,7 @@ impl<'a> Reader<'a> {
             outer_row: store.arena.alloc_slice_fill_iter(way.outer_slots.iter().map(|&slot| row[slot])),
             opened: best,
             fetch: None,
+            room: None,
             fetched_rows: 0,
             expected_rows: usize::MAX,
             narrowest: narrowest.filter(|_| !way.table.primary_key.is_empty()),
@@ -126,14 +130,16 @@ impl<'a> Reader<'a> {
                     let Some(read) = self.opened.reads.pop() else { return Ok(None) };
                     budget.bytes.spend(2 * size_of_val(&self.keys[..]))?;
                     self.earlier_keys.extend(self.keys.drain(..));
+                    self.room = None;
+                    self.room = store.room_for(self.way, &read, budget)?;
                     self.fetch.insert(store.begin(self.way, read, wants_key, budget)?)
                 }
             };
             if matches!(fetch, Fetch::Probe(_)) && budget.rows.check(1).is_err() {
                 store.raise_budget(&self.way.table, budget);
             }
-            let Some(fetched) = store.fetch(fetch, wants_key, self.expected_rows, budget)? else {
-                self.fetch = None;
+            let Some(fetched) = store.fetch(self.way, fetch, wants_key, self.expected_rows, budget)? else {
+                (self.fetch, self.room) = (None, None);
                 continue;
             };
             self.fetched_rows += 1;

@@ -14,12 +14,13 @@ use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{SqlResult, Value};
 use freshet_value::array::stored_list;
-use freshet_value::compare::compare;
 use typed_arena::Arena;
 
 use super::ShortPlan;
 use super::budget::Budget;
-use super::loops::Loops;
+use super::kept::KeptRow;
+use super::key::{Fields, Key};
+use super::loops::{Loops, Step};
 use super::orders::cheapest;
 use super::partitions::Member;
 use super::reader::{Reader, Store};
@@ -37,8 +38,6 @@ const FIRST_ARENA_BYTES: usize = 4000;
 /// About what a number or a time takes in a reply.
 const WRITTEN_FIELD_BYTES: usize = 16;
 
-pub type Fields<'a> = &'a [Field<'a>];
-
 /// Is told that the slots hold another row, and says whether it wants more.
 pub type Visit<'v, 'a> = &'v mut dyn FnMut(&mut Run<'a>) -> SqlResult<bool>;
 
@@ -47,10 +46,12 @@ pub struct Run<'a> {
     store: Store<'a>,
     /// All but the row.
     scope: Scope<'a>,
-    arena: &'a Bump,
+    pub arena: &'a Bump,
     pub row: Vec<Field<'a>>,
     /// The rows of each query so far that reads no outer slot.
     kept: Vec<(&'a Query, &'a [Fields<'a>])>,
+    /// The loops whose rows [can be kept](super::kept) and have been read to their end, with those rows once they are kept.
+    pub passed: Vec<(&'a Step, Option<&'a [KeptRow<'a>]>)>,
     /// For the partitions, which are planned as the run comes to them.
     pub planning: Planning<'a>,
     /// Keeps those plans for as long as they may be read by.
@@ -81,9 +82,6 @@ struct Gathered<'a> {
     outputs: Fields<'a>,
 }
 
-/// Values in the form in which they are compared. NULLs are equal, as for GROUP BY and DISTINCT.
-pub struct Key<'a>(pub Fields<'a>);
-
 /// What has become of a run's rows.
 pub enum Answered {
     /// The sink has had so many, or has failed.
@@ -111,6 +109,7 @@ pub fn all_rows(
         arena: &arena,
         row: vec![Field::Null; plan.tree.slots.len()],
         kept: Vec::new(),
+        passed: Vec::new(),
         planning: Planning { context: scope.context, view: &**view },
         members: &members,
         counted_ahead: 0,
@@ -380,24 +379,3 @@ pub fn compare_rows(order: &[SortKey], left: Fields<'_>, right: Fields<'_>) -> O
     let mut orders = order.iter().zip(left.iter().zip(right)).map(|(key, (left, right))| key.compare(*left, *right));
     orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
 }
-
-impl Ord for Key<'_> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        let mut orders = self.0.iter().zip(other.0).map(|(left, right)| compare(*left, *right));
-        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
-    }
-}
-
-impl PartialOrd for Key<'_> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Key<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Key<'_> {}

@@ -41,6 +41,8 @@ pub struct Way {
     pub(super) order: Vec<SortKey>,
     /// The places in a stored row of the columns that the statement names. `None` is all.
     pub(super) places: Option<Arc<[usize]>>,
+    /// Whether `places` lacks some column.
+    pub(super) has_unused_columns: bool,
     /// Whether the plan counts on a unique index to give no second row.
     pub(super) counts_on_one_row: bool,
     pub(super) stops_early: bool,
@@ -84,6 +86,7 @@ impl Way {
             outer_slots,
             order,
             places: None,
+            has_unused_columns: false,
             counts_on_one_row: false,
             stops_early: false,
             is_small,
@@ -129,7 +132,8 @@ impl Way {
     /// Says which columns the statement names. The others may then be read as NULL.
     pub fn use_columns(&mut self, is_used: impl Fn(usize) -> bool) {
         let used = self.table.column_numbers().enumerate().filter(|(column, _)| is_used(*column));
-        self.places = Some(used.map(|(_, number)| number as usize - 1).collect());
+        let places = self.places.insert(used.map(|(_, number)| number as usize - 1).collect());
+        self.has_unused_columns = places.len() < self.table.columns.len();
     }
 
     /// Has the rows come in `order`, if that can be done without reading them all first. Returns the

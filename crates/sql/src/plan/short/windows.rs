@@ -11,7 +11,8 @@ use freshet_types::{SqlResult, Value};
 
 use super::budget::too_long;
 use super::groups::{Input, State};
-use super::run::{Fields, Key, Nest, Run, Visit, compare_rows};
+use super::key::{Fields, Key};
+use super::run::{Nest, Run, Visit, compare_rows};
 use crate::plan::tree::{Aggregate, Distance, Ranking, Window, WindowFunction};
 use crate::scalar::Expr;
 

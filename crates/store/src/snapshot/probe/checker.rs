@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_segments::{Cursor, Head, is_whole_row};
-use freshet_types::{Fault, Lsn, Op, WideRows};
+use freshet_types::wide::{RowClaim, RowMemory};
+use freshet_types::{Fault, Lsn, Op, TableId, WideRows};
 
 use super::candidates::Place;
 use super::sources::Sources;
@@ -40,7 +41,7 @@ pub enum Verdict {
     Marked,
     /// It does not count, and nothing is to be done about that.
     Hidden,
-    /// Its row may be wide, so nobody may read it without first waiting for memory.
+    /// Its row may be wide, and there is no memory for that now.
     Wide,
 }
 
@@ -48,7 +49,7 @@ pub struct Checker {
     sources: Arc<Sources>,
     /// For the versions of the probe's own segments.
     statuses: StatusLookup,
-    wide_rows: Option<Arc<WideRows>>,
+    room: Room,
     present: Option<Present>,
     /// `None` until they are wanted, and then `None` within if the table's segments have changed.
     memtables: Option<Option<Memtables>>,
@@ -63,6 +64,29 @@ pub struct Checker {
     target: Target,
     pub key: Vec<u8>,
     pub row: Vec<u8>,
+}
+
+/// The memory for the wide rows that a checker reads. It is kept to the end, as are the checker's buffers.
+struct Room {
+    wide_rows: Option<Arc<WideRows>>,
+    memory: Option<Arc<dyn RowMemory>>,
+    /// With the size of row that it is for.
+    claim: Option<(usize, RowClaim)>,
+}
+
+impl Room {
+    /// Whether the row at `key` may be read.
+    #[inline]
+    fn make_for(&mut self, table: TableId, key: &[u8]) -> bool {
+        let bytes = self.wide_rows.as_ref().map_or(0, |rows| rows.at(table, key));
+        if bytes <= self.claim.as_ref().map_or(0, |(claimed, _)| *claimed) {
+            return true;
+        }
+        // The smaller claim must not stand in the way of the one that replaces it.
+        self.claim = None;
+        self.claim = self.memory.as_ref().and_then(|memory| Some((bytes, memory.try_for_row(bytes)?)));
+        self.claim.is_some()
+    }
 }
 
 /// A version that the snapshot shows in the place of a candidate's.
@@ -88,11 +112,11 @@ struct Memtables {
 }
 
 impl Checker {
-    pub fn new(sources: Arc<Sources>) -> Checker {
+    pub fn new(sources: Arc<Sources>, memory: Option<Arc<dyn RowMemory>>) -> Checker {
         let (statuses, (cursors, target, key, row)) =
             (StatusLookup::new(sources.transactions.clone()), Default::default());
         Checker {
-            wide_rows: sources.snapshot.shared.visibility.wide_rows(),
+            room: Room { wide_rows: sources.snapshot.shared.visibility.wide_rows(), memory, claim: None },
             sources,
             statuses,
             present: None,
@@ -162,9 +186,7 @@ impl Checker {
                 return sweep::note_stale(sources, piece).map(|()| Verdict::Dead);
             }
             status if !is_committed_by(status, lsn) => return Ok(Verdict::Hidden),
-            _ if self.wide_rows.as_ref().is_some_and(|rows| rows.at(sources.table, key) > 0) => {
-                return Ok(Verdict::Wide);
-            }
+            _ if !self.room.make_for(sources.table, key) => return Ok(Verdict::Wide),
             _ => key.clone_into(&mut self.key),
         }
         let is_replaced = is_clean != Some(true)
@@ -198,7 +220,7 @@ impl Checker {
     }
 
     fn check_key(&mut self, sources: &Sources, key: &[u8]) -> Result<Verdict, Fault> {
-        if self.wide_rows.as_ref().is_some_and(|rows| rows.at(sources.table, key) > 0) {
+        if !self.room.make_for(sources.table, key) {
             return Ok(Verdict::Wide);
         }
         key.clone_into(&mut self.key);

@@ -119,7 +119,8 @@ impl Prober {
         }
         let open = self.open.get_or_insert_with(|| {
             let sources = Arc::new(complete_sources(snapshot, *table, read));
-            let (candidates, checker) = (Candidates::new(sources.clone()), Checker::new(sources.clone()));
+            let (candidates, checker) =
+                (Candidates::new(sources.clone()), Checker::new(sources.clone(), read.memory.clone()));
             Open {
                 sources,
                 candidates,

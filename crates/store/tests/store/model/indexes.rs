@@ -96,6 +96,7 @@ impl IndexChecks {
                 places: Some([].into()),
                 waste_max: u64::MAX,
                 interrupt: Arc::new(()),
+                memory: None,
             };
             let Some(mut scan) = snapshot.scan_index(table, read) else { return };
             if is_built(snapshot, table, index) { &self.built } else { &self.unbuilt }.update(|count| count + 1);
@@ -322,7 +323,13 @@ impl Follower<'_> {
         if !state.being_copied.contains(&table) {
             let rows = state.rows(None).into_iter().filter(|((id, _), _)| *id == table);
             let rows = rows.map(|((_, key), row)| (key[..8].to_vec(), row)).collect();
-            let read = IndexRead { index: index.clone(), places: None, waste_max: u64::MAX, interrupt: Arc::new(()) };
+            let read = IndexRead {
+                index: index.clone(),
+                places: None,
+                waste_max: u64::MAX,
+                interrupt: Arc::new(()),
+                memory: None,
+            };
             let mut scan = snapshot.scan_index(table, read).unwrap();
             self.slow_probe = Some(SlowProbe(Probing::begin(&mut self.random, index, &mut *scan, rows), scan));
         }

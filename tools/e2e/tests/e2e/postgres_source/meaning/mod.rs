@@ -4,6 +4,7 @@
 //! replica must give the same rows in the same order. A line that begins with `?` may be refused instead. `PG_BIN` chooses
 //! the older of the two sources, so any version can be tried.
 
+mod awkward_reads;
 mod functions;
 mod indexes;
 mod inverted;
