@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use freshet_types::database::{Database, Isolation, ReadOnly, Scan, Transaction, View};
-use freshet_types::{KeyRange, Lsn, SqlError, SqlResult, Table, TableId, WideRows};
+use freshet_types::{KeyRange, Lsn, SqlError, SqlResult, Table, TableId, TableState, WideRows};
 
 use crate::node::Node;
 use crate::wire::Wire;
@@ -16,7 +16,16 @@ struct Replica {
     rows: Arc<dyn View>,
     /// So many of the next snapshots lack them.
     early_snapshots: Arc<AtomicUsize>,
+    /// So many of the next looks at a table find that it has yet to be counted, in whichever snapshot.
+    uncounted_looks: Arc<AtomicUsize>,
     snapshot: Option<Arc<dyn View>>,
+}
+
+impl Replica {
+    async fn of(node: &Node) -> Replica {
+        let rows = node.primary.begin(Isolation::default()).unwrap().view(Lsn::ZERO).await.unwrap();
+        Replica { rows, early_snapshots: Arc::default(), uncounted_looks: Arc::default(), snapshot: None }
+    }
 }
 
 #[async_trait]
@@ -43,7 +52,8 @@ impl ReadOnly for Replica {
         let take = || {
             let is_early = self.early_snapshots.load(Ordering::SeqCst) > 0;
             self.early_snapshots.fetch_sub(is_early.into(), Ordering::SeqCst);
-            if is_early { Arc::new(Copying(self.rows.clone())) } else { self.rows.clone() }
+            let (rows, uncounted_looks) = (self.rows.clone(), self.uncounted_looks.clone());
+            Arc::new(Snapshot { rows, is_early, uncounted_looks }) as Arc<dyn View>
         };
         Ok(self.snapshot.get_or_insert_with(take).clone())
     }
@@ -58,39 +68,50 @@ impl ReadOnly for Replica {
     }
 }
 
-struct Copying(Arc<dyn View>);
+struct Snapshot {
+    rows: Arc<dyn View>,
+    is_early: bool,
+    uncounted_looks: Arc<AtomicUsize>,
+}
 
-impl View for Copying {
+impl View for Snapshot {
     fn is_being_copied(&self, _: TableId) -> SqlResult<bool> {
-        Ok(true)
+        Ok(self.is_early)
+    }
+
+    fn state_of(&self, table: &Table) -> SqlResult<TableState> {
+        match self.uncounted_looks.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |left| left.checked_sub(1)) {
+            Ok(_) => Ok(TableState::Copying { reason: TableState::COUNTING.into() }),
+            Err(_) => table.state.unless_late(|| self.is_being_copied(table.id)),
+        }
     }
 
     fn lsn(&self) -> Lsn {
-        self.0.lsn()
+        self.rows.lsn()
     }
 
     fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>> {
-        self.0.table(name)
+        self.rows.table(name)
     }
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {
-        self.0.get(table, key)
+        self.rows.get(table, key)
     }
 
     fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>> {
-        self.0.scan(table, range)
+        self.rows.scan(table, range)
     }
 
     fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
-        self.0.split(table, range, parts)
+        self.rows.split(table, range, parts)
     }
 
     fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange> {
-        self.0.tail(table, range, rows)
+        self.rows.tail(table, range, rows)
     }
 
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
-        self.0.estimate_bytes(table, range)
+        self.rows.estimate_bytes(table, range)
     }
 
     fn wide_rows(&self) -> Option<Arc<WideRows>> {
@@ -101,8 +122,7 @@ impl View for Copying {
 #[tokio::test]
 async fn a_portal_that_is_flushed_before_it_runs_waits_for_its_table() {
     let node = Node::start().await;
-    let rows = node.primary.begin(Isolation::default()).unwrap().view(Lsn::ZERO).await.unwrap();
-    let replica = Replica { rows, early_snapshots: Arc::default(), snapshot: None };
+    let replica = Replica::of(&node).await;
     let front = node.front_for(Arc::new(replica.clone()));
     let mut wire = Wire::log_in(&front.address).await;
     for (name, query) in [("key", "SELECT k FROM t WHERE k = 3"), ("report", "SELECT count(*) FROM t, (SELECT 1) one")]
@@ -112,5 +132,18 @@ async fn a_portal_that_is_flushed_before_it_runs_waits_for_its_table() {
         replica.early_snapshots.store(3, Ordering::SeqCst);
         wire.bind("p", name, &[]).message(b'H', &[]).execute("p", 10).sync().hears("(3); SELECT 1; open").await;
         wire.says("ROLLBACK", "ROLLBACK; idle").await;
+    }
+}
+
+#[tokio::test]
+async fn a_count_that_ends_while_a_short_query_is_planned_does_not_make_a_report_of_it() {
+    let node = Node::start().await;
+    let replica = Replica::of(&node).await;
+    let front = node.front_for(Arc::new(replica.clone()));
+    let mut wire = Wire::log_in(&front.address).await;
+    for looks in 1..=4 {
+        replica.uncounted_looks.store(looks, Ordering::SeqCst);
+        let query = format!("EXPLAIN SELECT k AS k{looks} FROM t WHERE k = 3");
+        wire.says(&query, "(Key Lookup on t (k)); EXPLAIN; idle").await;
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_net::status::ReportReason;
 use freshet_types::database::View;
-use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
+use freshet_types::{SqlError, SqlResult, SqlState, Table, TableState, Type};
 use freshet_value::locale::LocaleStamp;
 use sqlparser::ast::Statement;
 
@@ -63,6 +63,8 @@ impl Bound {
         let obstacle =
             match execution.taken_view().map(|view| Bound::of_read(statement, declared, execution.context, view)) {
                 Some(Ok(bound)) => return Ok(bound),
+                // The count may end before the reports' binder looks, which would then take a short query.
+                Some(Err(error)) if TableState::is_counting(&error) => return Err(error),
                 other => other.and_then(Result::err),
             };
         let is_read = matches!(statement, Statement::Query(query) if query.locks.is_empty());

@@ -80,8 +80,6 @@ impl Pair {
 
     async fn plan(&self, query: &str) -> String {
         let replica = self.trio.catch_up(&self.trio.replica).await;
-        // A statement that meets a copy as it ends may be planned as a report.
-        self.trio.replica.wait_until("has stored its copies", |status| status.tables.copying == 0).await;
         try_sql(&replica, &format!("EXPLAIN {query}")).await.unwrap().join("\n")
     }
 }

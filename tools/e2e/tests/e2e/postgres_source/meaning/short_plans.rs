@@ -86,7 +86,8 @@ async fn a_short_plan_that_is_too_long_or_fails_starts_again_as_a_report() {
         // The subquery has several rows only where it is not asked for.
         "SELECT CASE WHEN id = 1 THEN (SELECT n FROM lines WHERE purchase_id = p.id) END FROM purchases p WHERE id < 4 ORDER BY id",
     ] {
-        assert!(pair.plan(query).await.contains("Key Range") && !pair.ends_by_row(query).await, "{query}");
+        let (planned, run) = (pair.plan(query).await, pair.plan(&format!("ANALYZE {query}")).await);
+        assert!(planned.contains("Key Range") && !run.contains("\nRows: "), "{query}\n{planned}\n{run}");
         pair.compare(query).await;
     }
     let (source, replica) = (connect(&pair.source_url).await.unwrap(), pair.trio.replica.connect().await);
