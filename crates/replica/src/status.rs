@@ -68,14 +68,15 @@ impl Node {
         let troubled = store.as_ref().and_then(|store| store.troubled_tables().ok()).unwrap_or_default();
         let not_streaming = troubled.iter().filter(|table| table.state != TableState::Streaming);
         status.tables = not_streaming.map(|table| (table.name.clone(), table.state.clone())).collect();
-        // It answers for the tables that are whole, but a load balancer should not count on it yet.
+        // It answers for the tables that are whole, but a load balancer should not count on it yet. A kept copy gets no more.
+        let is_following = !self.options.is_salvage;
         let uncopied = status.tables.not_streaming.iter().filter(|it| it.reason.starts_with(TableState::AMONG_ALL));
-        if let (true, count @ 1..) = (status.ready, uncopied.count()) {
+        if let (true, count @ 1..) = (status.ready && is_following, uncopied.count()) {
             (status.ready, status.cause) =
                 (false, Some(format!("the first copy has yet to bring {count} of its tables")));
         }
         // That copy's commits come before their rows. A later copy of one table does not count.
-        if let Some(store) = store.as_ref().filter(|_| status.ready) {
+        if let Some(store) = store.as_ref().filter(|_| status.ready && is_following) {
             let copied_by = *copied_by.get_or_init(|| store.applied());
             if store.snapshot().lacks_copies_committed_by(copied_by) {
                 (status.ready, status.cause) = (false, Some("it is still storing the rows of a copy".into()));

@@ -250,6 +250,8 @@ impl Attempt {
             store.flush()?;
         }
         let stream = opened?.map_or_else(|| directory.restart_stream(&current, &store), Ok)?;
+        // The applier would pass a copy that lacks rows, and might come to a loss of the source's before it had them again.
+        stream.salvage_committed_spools().or_else(Fault::unless_full_disk)?;
         stream.note_store(store.history(), store.tip().lsn);
         self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))

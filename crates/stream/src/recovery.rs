@@ -12,7 +12,7 @@ use freshet_log::{Log, Next, control};
 use freshet_types::{DatabaseId, Fault, Lsn, Malformed, Progress, RecoveryPoint, Xid};
 
 use crate::checkpoint::{Checkpoint, FILE, Listed};
-use crate::spool::is_mark;
+use crate::spool::{Spool, is_mark};
 use crate::spool_table::SpoolTable;
 use crate::{RestartPositions, Stream, StreamOptions};
 
@@ -118,6 +118,13 @@ impl Stream {
     pub fn salvage_spools(&self) -> Result<(), Fault> {
         let spools: Vec<_> = self.spool_table().unfinished(Lsn::ZERO).cloned().collect();
         spools.iter().try_for_each(|spool| spool.salvage())
+    }
+
+    /// The same for transactions that have committed. A replica may have shown those, and no other node may have them.
+    pub fn salvage_committed_spools(&self) -> Result<(), Fault> {
+        let spools: Vec<_> = self.spool_table().unfinished(Lsn::ZERO).cloned().collect();
+        let is_short = |spool: &&Arc<Spool>| spool.commit().is_some_and(|(_, last)| spool.progress() != last);
+        spools.iter().filter(is_short).try_for_each(|spool| spool.salvage())
     }
 
     /// The stream's tip says nothing of a transaction whose `Begin` is not in the commit log. If the log has forked

@@ -139,6 +139,13 @@ impl Files {
         self.read_stored(segment, offset, HEADER_BYTES + payload_bytes)
     }
 
+    /// After a failed sync, what can be read of a chunk may be only in the page cache, where no later sync would look for it.
+    pub fn write_again(&self, Place { segment, offset, length, .. }: Place) -> Result<(), Fault> {
+        let (path, mut stored) = (self.segment_path(segment), vec![0; length as usize]);
+        let file = self.env.disk.open(&path).map_err(Fault::disk(&path))?;
+        file.read_at(offset, &mut stored).and_then(|()| file.write_at(offset, &stored)).map_err(Fault::disk(&path))
+    }
+
     fn read_stored(&self, segment: u32, offset: u64, length: usize) -> Result<Option<(Place, Frame)>, Fault> {
         if !(HEADER_BYTES..=HEADER_BYTES + FRAME_BYTES_MAX).contains(&length) {
             return Ok(None);

@@ -1,7 +1,7 @@
 //! A spool holds the chunks of one large transaction, from its first change until nobody needs them.
 //!
 //! Invariant: `origin <= synced <= progress`. What was received but not synced is fetched again after
-//! a crash, and nothing else is.
+//! a crash, unless it is [salvaged](Spool::salvage), and nothing else is.
 //!
 //! A cut moves no data. It costs one entry in the index and a read of the one chunk and page that it divides,
 //! whatever it voids. The space goes back later, once that entry is synced.
@@ -276,21 +276,20 @@ impl Spool {
     }
 
     /// Takes in the chunks that an earlier run wrote after its last sync, as far as they are whole and follow on.
-    /// They may be only in the page cache, so this is for a spool that nobody will rely on after another crash.
     pub(crate) fn salvage(&self) -> Result<(), Fault> {
         let _appending = self.appending.lock();
         loop {
             let last = self.state.lock().index.last();
             let (segment, offset) = last.map_or((0, 0), |chunk| (chunk.place.segment, chunk.place.end()));
             // A run before that one may have left chunks too, of the same changes but divided differently.
-            let follows_on = |(place, frame): (Place, Frame)| {
+            let follows_on = |segment, offset| {
+                let Some((place, frame)) = self.files.find(segment, offset)? else { return Ok::<_, Fault>(false) };
+                self.files.write_again(place)?;
                 let held = self.progress().through;
                 let add = |records: Vec<Located>| self.add(frame.start..frame.end, &records, || Ok(place)).is_ok();
-                held <= frame.start && frame.start < frame.end && frame.records().is_ok_and(add)
+                Ok(held <= frame.start && frame.start < frame.end && frame.records().is_ok_and(add))
             };
-            if !self.files.find(segment, offset)?.is_some_and(follows_on)
-                && !self.files.find(segment + 1, 0)?.is_some_and(follows_on)
-            {
+            if !follows_on(segment, offset)? && !follows_on(segment + 1, 0)? {
                 return Ok(());
             }
         }

@@ -209,6 +209,64 @@ async fn so_is_a_table_whose_copy_had_ended_just_before_the_crash() {
     }
 }
 
+/// Its stream's checkpoint and its spools' indexes are put back too. The link is too thin to bring the rows again in time.
+#[tokio::test]
+async fn so_it_is_if_the_rows_of_that_copy_had_not_been_synced() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO orders SELECT g, md5(g::text) FROM generate_series(1, 50000) g").await;
+    let reader = trio.catch_up(&trio.replica).await;
+    let writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
+    output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+    wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
+    drop(reader);
+    let (data, synced) = (trio.replica.data.clone(), trio.replica.data.with_extension("synced"));
+    trio.replica.terminate().await;
+    output_of(std::process::Command::new("cp").arg("-a").args([&data, &synced]));
+    trio.replica.restart().await;
+    sql(&writer, "INSERT INTO orders VALUES (0); COMMIT").await;
+    let (reader, count) = (trio.catch_up(&trio.replica).await, "SELECT count(*) FROM orders");
+    wait_for("the copy", async || reader.simple_query(count).await.ok()).await;
+    trio.restore(&backup).await;
+    trio.replica.kill();
+    std::fs::remove_dir_all(data.join("store")).unwrap();
+    for file in std::fs::read_dir(data.join("stream/spools")).unwrap().map(|entry| entry.unwrap().path()) {
+        if file.extension().unwrap() == "index" && !synced.join(file.strip_prefix(&data).unwrap()).exists() {
+            std::fs::remove_file(file).unwrap();
+        }
+    }
+    for part in ["store", "stream/checkpoint"] {
+        std::fs::rename(synced.join(part), data.join(part)).unwrap();
+    }
+
+    trio.decoder.restart().await;
+    let link = Link::to(&trio.decoder.peer_address).await;
+    link.set(State::Thin(100_000));
+    trio.replica.flags = vec!["--upstream".into(), link.address.clone()];
+    trio.replica.start();
+    trio.replica.wait_until("has kept a copy", |status| !status.kept_copies.is_empty()).await;
+    link.set(State::Open);
+    trio.assert_returns("orders").await;
+    assert_eq!(salvage(kept_by(&trio.replica).await.pop().unwrap(), count).await, ["50001"]);
+}
+
+#[tokio::test]
+async fn a_salvaged_replica_is_ready_though_one_tables_rows_had_yet_to_come() {
+    let schema = format!("{ORDERS} CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments VALUES (1)");
+    let mut trio = Trio::start(&schema).await;
+    let link = Link::to(&trio.decoder.peer_address).await;
+    trio.replica.flags = vec!["--upstream".into(), link.address.clone()];
+    trio.replica.restart().await;
+    trio.run("INSERT INTO orders SELECT -g, md5(g::text) FROM generate_series(1, 200000) g").await;
+    let reader = trio.catch_up(&trio.replica).await;
+    link.set(State::Thin(50_000));
+    output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+    wait_for_row(&reader, "SELECT FROM freshet_tables WHERE reason LIKE '%still storing%'").await;
+    drop(reader);
+    trio.replica.kill();
+    assert_eq!(salvage(trio.replica.data.clone(), "SELECT id FROM payments").await, ["1"]);
+}
+
 /// An open writer keeps the table's copy from beginning.
 #[tokio::test]
 async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
