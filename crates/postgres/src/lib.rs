@@ -30,6 +30,7 @@ mod history;
 mod node;
 mod preflight;
 mod publication;
+mod pulse;
 mod rate_limit;
 mod session;
 mod slot;

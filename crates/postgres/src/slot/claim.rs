@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time};
+use crate::pulse::Pulse;
 use crate::{Interruption, Result, Source};
 
 /// With a decoder standing by, the source lets go of one that has been silent for this long.
@@ -31,6 +32,8 @@ const PATIENCE_FACTOR: u32 = 2;
 const FADING_PAUSE: Duration = Duration::from_millis(20);
 const FADING_TRIES_MAX: u32 = 50;
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
+/// A login that the source refuses is a line in its log.
+const LOGIN_PAUSE: Duration = Duration::from_secs(10);
 /// By then the server has read all that a dead decoder had sent.
 const LAST_WORDS_WITHIN: Duration = Duration::from_secs(1);
 /// By then it has noticed that a process has gone. A machine that has vanished takes longer.
@@ -113,18 +116,35 @@ pub(crate) async fn stand_for(sql: &mut Connection, source: &Source, holder: u32
     in_time(sql.set_up(&format!("SELECT pg_try_advisory_lock_shared({}, {holder})", slots_half(source)))).await
 }
 
-/// For the time before the session streams. This has a thread of its own, since the prober's may spend longer on a
-/// large catalog than a partner waits. With no connection to spare, the claim lasts as long as its own.
-pub(crate) async fn show_life(source: &Source, holder: u32) {
-    let _: Result<Infallible> = async {
-        let mut sql = Connection::for_sql(&source.server).await?.repeat_if_lost(Reopener::new(&source.server));
-        stand_for(&mut sql, source, holder).await?;
-        loop {
-            sleep(LOOK_PAUSE).await;
-            sql.execute("SELECT").await?;
+/// SQL for whether the process `holder` lives, beside the slot's row of `pg_replication_slots` or NULLs.
+pub(crate) fn is_held_by(holder: u32) -> String {
+    format!("CASE WHEN active_pid = {holder} THEN true ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END")
+}
+
+/// Asks again and again whether the claim stands, for as long as the thread of `pulse` is at work. Each time that it
+/// does, `stood` is told when the question left. With no connection to spare, the prober's must do.
+pub(crate) async fn show_life(source: &Source, holder: u32, pulse: &Pulse, stood: impl Fn(Instant)) {
+    let prepare = format!(
+        "PREPARE claim_stands AS SELECT to_json({}) FROM (SELECT) AS one LEFT JOIN pg_replication_slots ON active_pid = {holder}",
+        is_held_by(holder)
+    );
+    loop {
+        let _: Result<Infallible> = async {
+            let mut sql = Connection::for_sql(&source.server).await?.repeat_if_lost(Reopener::new(&source.server));
+            stand_for(&mut sql, source, holder).await?;
+            in_time(sql.set_up(&prepare)).await?;
+            loop {
+                sleep(LOOK_PAUSE).await;
+                pulse.await_work().await;
+                let asked = Instant::now();
+                if sql.ask("EXECUTE claim_stands").await? {
+                    stood(asked);
+                }
+            }
         }
+        .await;
+        sleep(LOGIN_PAUSE).await;
     }
-    .await;
 }
 
 /// SQL for the server's timeout of a silent sender. The URL's `options` may set it. It is NULL if there is none.
@@ -146,7 +166,7 @@ fn stands_for_holder(source: &Source) -> String {
     )
 }
 
-/// Ends the claim of a decoder that streams, if its prober has fallen silent. Returns whether the claim has been
+/// Ends the claim of a decoder that streams, if its side connections have fallen silent. Returns whether the claim has been
 /// ended, or soon may be. A sender whose socket is full blocks on its last message, until it is signalled again.
 async fn end_silent_stream(sql: &mut Connection, source: &Source) -> Result<bool> {
     let end = format!(

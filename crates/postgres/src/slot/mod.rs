@@ -36,9 +36,6 @@ pub(crate) use slot_names::name_in_sql;
 
 /// Each waits for all open transactions.
 const EXPORTS_MAX: u32 = 2;
-/// A silent decoder has one more second for each so much of `pg_class`, which is about 4,000 tables.
-const CLASS_BYTES_PER_SECOND: u64 = 4 << 20;
-const CATALOG_SECONDS_MAX: u64 = 30;
 const COMMIT_PAUSE: Duration = Duration::from_millis(20);
 /// The SQLSTATE of "initial slot snapshot too large".
 const SERIALIZATION_FAILURE: &str = "40001";
@@ -74,16 +71,11 @@ impl<'a> Slot<'a> {
     }
 
     /// Has the server end this connection soon after we fall silent, unless the URL's `options` say otherwise.
-    ///
-    /// Our reports leave from the thread that translates, and a first reading of a large catalog holds that for
-    /// seconds. Ending the session for it would only have the catalog read again, so the time grows with that.
     pub async fn make_way_when_silent(&mut self) -> Result<()> {
         let seconds = SILENCE_BEFORE_TAKEOVER.as_secs();
-        let for_catalog =
-            format!("least(pg_relation_size('pg_class') / {CLASS_BYTES_PER_SECOND}, {CATALOG_SECONDS_MAX})");
         let set = format!(
             "SELECT set_config(name, value, false) FROM pg_settings
-             JOIN (VALUES ('wal_sender_timeout', {seconds} + {for_catalog} || 's'), ('tcp_keepalives_idle', '1'),
+             JOIN (VALUES ('wal_sender_timeout', '{seconds}s'), ('tcp_keepalives_idle', '1'),
                           ('tcp_keepalives_interval', '1'), ('tcp_keepalives_count', '{seconds}'))
                  AS wanted (name, value) USING (name)
              WHERE source <> 'client' OR name <> 'wal_sender_timeout'"

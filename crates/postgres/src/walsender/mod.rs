@@ -1,5 +1,6 @@
 //! The replication connection, once it streams. Reports go out on a timer of their own, so the sender
-//! never takes us for dead, however long the messages that we have read must wait.
+//! never takes us for dead, however long the messages that we have read must wait. While their thread
+//! is in a long step, another sends [spare ones](SpareReports).
 //!
 //! Invariant: we are nobody's synchronous standby. We confirm a commit only once it shows, so none may wait for us, and we
 //! could not stand in for the source. PostgreSQL passes over a sender whose last report has flushed nothing, so ours
@@ -26,15 +27,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use freshet_env::{Env, Priority};
 use freshet_pgwal::pages::Pages;
 use freshet_types::{Lsn, SourcePosition, Timestamp};
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use postgres_protocol::message::frontend::{self, CopyData};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::connection::shared_socket::Interjector;
 use crate::connection::{Connection, SILENCE_MAX, in_time, wal};
 use crate::{Interruption, Result};
 use gatherer::{Gatherer, Step};
@@ -46,6 +49,8 @@ use traffic::Traffic;
 /// Reports slow down to this while the sender is silent. Each one sets back the timer after which the source's kernel
 /// would send into a window that is nearly shut, so a quick succession could keep it waiting for ever (journal/89).
 const REPORT_GAP_MAX: Duration = Duration::from_millis(500);
+/// A report that is later than this has been held up by other work on its thread.
+const REPORT_LATENESS_MAX: Duration = Duration::from_millis(100);
 
 /// A connection that has begun to stream.
 pub(crate) struct Sender {
@@ -56,12 +61,43 @@ pub(crate) struct Sender {
     pacer: Option<Pacer>,
     /// To the same server, if that is a standby and [`run`] must pass on only what it has replayed.
     pub replay: Option<Connection>,
+    last_report: Arc<Mutex<LastReport>>,
+}
+
+struct LastReport {
+    confirmed: Lsn,
+    at: Instant,
+}
+
+/// Repeats the last report to a sender, from any thread. Between two timelines the server ignores it.
+pub(crate) struct SpareReports {
+    socket: Interjector,
+    last: Arc<Mutex<LastReport>>,
+}
+
+impl SpareReports {
+    /// Sends one if the next report is late.
+    pub fn send_if_due(&self, now: Timestamp) {
+        let mut last = self.last.lock();
+        if last.at.elapsed() > REPORT_GAP_MAX + REPORT_LATENESS_MAX {
+            let mut message = BytesMut::new();
+            write_status(last.confirmed, Lsn::ZERO, now, false, &mut message).expect("it is short");
+            self.socket.send(&message);
+            last.at = Instant::now();
+        }
+    }
 }
 
 impl Sender {
     async fn start(mut connection: Connection, mut commands: VecDeque<String>) -> Result<Sender> {
         connection.execute(&commands.pop_front().expect("one command starts it")).await?;
-        Ok(Sender { connection, to_come: commands, pacer: None, replay: None })
+        let last_report = Arc::new(Mutex::new(LastReport { confirmed: Lsn::ZERO, at: Instant::now() }));
+        Ok(Sender { connection, to_come: commands, pacer: None, replay: None, last_report })
+    }
+
+    /// For another thread than the one that will [`run`] it.
+    pub(crate) async fn spare_reports(&mut self) -> Result<SpareReports> {
+        Ok(SpareReports { socket: self.connection.share().await?, last: self.last_report.clone() })
     }
 
     /// `command` starts `pgoutput`.
@@ -237,8 +273,11 @@ impl Exchange {
             self.next = durable.min(Lsn(slot.confirmable.load(Relaxed)).max(*start));
             self.next_known_at = Instant::now();
         }
+        *self.sender.last_report.lock() = LastReport { confirmed: self.confirmed, at: Instant::now() };
+        // Time in which we did not listen is no silence of the sender's.
+        let was_away = self.report_due.elapsed() > SILENCE_MAX;
         report(&mut self.sender.connection, self.confirmed, self.env.clock.now()).await?;
-        if self.gatherer.is_full() {
+        if self.gatherer.is_full() || was_away {
             self.heard = Instant::now();
         } else if self.heard.elapsed() > 2 * SILENCE_MAX {
             return Err(Interruption::Reconnect("its sender has gone silent".into()));
@@ -268,14 +307,19 @@ impl Exchange {
 
 /// It asks for a keepalive in return, which says how far the sender has read when it has nothing to send.
 async fn report(connection: &mut Connection, confirmed: Lsn, now: Timestamp) -> Result<()> {
-    let status = |flushed: Lsn, wants_reply: bool| {
-        let mut status = vec![b'r'];
-        [confirmed.0, flushed.0, confirmed.0, now.0.saturating_sub(Timestamp::POSTGRES_EPOCH.0)]
-            .into_iter()
-            .for_each(|field| status.put_u64(field));
-        status.push(wants_reply.into());
-        status
+    let both = |out: &mut _| {
+        write_status(confirmed, confirmed, now, false, out)?;
+        write_status(confirmed, Lsn::ZERO, now, true, out)
     };
-    let both = [status(confirmed, false), status(Lsn::ZERO, true)];
-    connection.send(|out| both.iter().try_for_each(|it| CopyData::new(&it[..]).map(|data| data.write(out)))).await
+    connection.send(both).await
+}
+
+/// Appends a standby status update to `out`.
+fn write_status(received: Lsn, flushed: Lsn, now: Timestamp, wants_reply: bool, out: &mut BytesMut) -> std::io::Result<()> {
+    let mut status = vec![b'r'];
+    [received.0, flushed.0, received.0, now.0.saturating_sub(Timestamp::POSTGRES_EPOCH.0)]
+        .into_iter()
+        .for_each(|field| status.put_u64(field));
+    status.push(wants_reply.into());
+    CopyData::new(&status[..]).map(|data| data.write(out))
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use freshet_env::Env;
 use freshet_translate::SourceSnapshot;
 use freshet_types::{Lsn, Timestamp};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 use tracing::warn;
@@ -81,6 +82,8 @@ pub(crate) struct SlotStatus {
     pub standby_lag: watch::Sender<Option<StandbyLag>>,
     /// It was ours at some moment after this.
     held_at: watch::Sender<Option<Instant>>,
+    /// The same by [another connection](claim::show_life). It counts only beside `held_at`.
+    hold_extended_at: Mutex<Option<Instant>>,
     /// Somebody waits for a probe, which should come before its time.
     probe_wanted: Notify,
 }
@@ -107,7 +110,15 @@ impl SlotStatus {
 
     /// Whether it was ours so lately that the source cannot have given us up for silent since.
     pub fn is_held(&self) -> bool {
-        self.held_at.borrow().is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
+        let extended_at = *self.hold_extended_at.lock();
+        let held_at = self.held_at.borrow().map(|at| extended_at.map_or(at, |extended_at| extended_at.max(at)));
+        held_at.is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
+    }
+
+    /// Notes that the session's claim stood at some moment after `asked`. That begins no hold, nor
+    /// brings back one that is lost.
+    pub fn extend_hold(&self, asked: Instant) {
+        *self.hold_extended_at.lock() = Some(asked);
     }
 
     /// Whether it was ours at some later moment, and we were not named as a synchronous standby.
@@ -182,13 +193,12 @@ async fn keep_probing(
     let prepare = format!(
         "PREPARE probe AS
          SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
-                                 CASE WHEN active_pid = {holder} THEN true
-                                      ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END,
+                                 {is_held},
                                  {SNAPSHOT}, {IS_NAMED_AS_STANDBY})
          FROM (SELECT {flushed} AS lsn OFFSET 0) AS flushed LEFT JOIN pg_replication_slots ON slot_name = {name}",
         inserted = wal::INSERTED,
         flushed = wal::FLUSHED,
-        holder = holder.unwrap_or(0),
+        is_held = claim::is_held_by(holder.unwrap_or(0)),
         name = slot::name_in_sql(source, source.front_end()),
     );
     in_time(sql.set_up(&prepare)).await?;

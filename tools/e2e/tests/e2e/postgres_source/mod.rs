@@ -90,6 +90,7 @@ mod set_aside;
 mod setup;
 mod short_lived;
 mod side_connections;
+mod signs_of_life;
 mod silence;
 mod single_user;
 mod slot;

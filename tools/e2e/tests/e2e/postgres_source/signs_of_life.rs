@@ -1,0 +1,68 @@
+//! A decoder that is at work keeps its slot, however long one step takes it or the source.
+
+use freshet_net::status::Duty;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{ORDERS, Trio, decoder_at};
+use crate::harness::{Node, Postgres, sql, wait_for};
+
+/// The trio's decoder is active, and the other stands by.
+async fn two_decoders(schema: &str) -> (Trio, Node) {
+    let postgres = Postgres::start_with(&["wal_level=logical", "max_locks_per_transaction=1024"]).await;
+    sql(&postgres.connect().await, schema).await;
+    let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
+    let both = ["--decoders".into(), format!("{},{}", decoder.peer_address, standby.peer_address)];
+    decoder.flags.extend(both.clone());
+    standby.flags.extend(both);
+    decoder.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder, &standby], &[]).await, decoder, postgres };
+    trio.assert_returns("orders").await;
+    standby.start();
+    standby.wait_until("stands by", |status| status.duty == Some(Duty::Standby) && status.cause.is_none()).await;
+    (trio, standby)
+}
+
+/// Whichever decoder took over would meet the same step.
+#[tokio::test]
+async fn two_decoders_get_past_a_migration_of_a_million_columns() {
+    let columns: String = (0..1200).map(|number| format!(", sensor_{number} real")).collect();
+    let readings = format!("CREATE TABLE readings (day int PRIMARY KEY {columns}) PARTITION BY LIST (day)");
+    let (trio, _standby) = two_decoders(&format!("{ORDERS} {readings}")).await;
+    trio.run(
+        "DO $$ BEGIN FOR day IN 1..900 LOOP
+             EXECUTE format('CREATE TABLE readings_%s PARTITION OF readings FOR VALUES IN (%1$s)', day);
+         END LOOP; END $$",
+    )
+    .await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+}
+
+struct Stopped(Pid);
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        let _ = kill_process(self.0, Signal::CONT);
+    }
+}
+
+/// The prober commits now and then, and so waits for the source's disk. With no standby, only the hold releases frames.
+#[tokio::test]
+async fn the_hold_on_the_slot_does_not_wait_for_the_probers_connection() {
+    const PROBER: &str = "FROM pg_stat_activity WHERE query = 'EXECUTE probe' AND state = 'idle'";
+    let (trio, mut standby) = two_decoders(ORDERS).await;
+    standby.kill();
+    let source = trio.postgres.connect().await;
+    let find = async || sql(&source, &format!("SELECT pid {PROBER}")).await.pop();
+    let process = wait_for("the prober", find).await;
+    let stopped = Stopped(Pid::from_raw(process.parse().unwrap()).unwrap());
+    kill_process(stopped.0, Signal::STOP).unwrap();
+    let silence = "clock_timestamp() - state_change";
+    trio.wait_on_source(&format!("{silence} > '2 s' FROM pg_stat_activity WHERE pid = {process}")).await;
+
+    trio.decoder.wait_until("holds the slot", |status| status.duty.is_some()).await;
+    assert!(!trio.decoder.log().contains("opened again"), "it has waited for another connection");
+    drop(stopped);
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+}
