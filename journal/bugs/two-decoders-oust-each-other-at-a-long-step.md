@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Kind:** Memory and delay
+- **Kind:** Crashes and hangs
 - **Found by:** a model-run test of the system's limits.
 - **How it showed:** After one migration of some 600,000 columns, or in a first copy of 50,000 tables, two decoders took the slot from each other without end. No commit showed.
 - **Cause:** One thread judged the catalog, and also sent the reports and the probes that show life. A step of over 2 s looked like a pause, and the partner then met the same step.
