@@ -315,7 +315,13 @@ async fn report(connection: &mut Connection, confirmed: Lsn, now: Timestamp) -> 
 }
 
 /// Appends a standby status update to `out`.
-fn write_status(received: Lsn, flushed: Lsn, now: Timestamp, wants_reply: bool, out: &mut BytesMut) -> std::io::Result<()> {
+fn write_status(
+    received: Lsn,
+    flushed: Lsn,
+    now: Timestamp,
+    wants_reply: bool,
+    out: &mut BytesMut,
+) -> std::io::Result<()> {
     let mut status = vec![b'r'];
     [received.0, flushed.0, received.0, now.0.saturating_sub(Timestamp::POSTGRES_EPOCH.0)]
         .into_iter()
