@@ -853,6 +853,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
 - Fixed: [transaction_timeout spared a client that read no replies](transaction-timeout-spares-a-stalled-pipeline.md)
 - Fixed: [A voter that was restored again was stopped by a decoder of the first restore](twice-restored-voter-stops-for-its-decoder.md)
+- Fixed: [Two decoders ousted each other for ever at one long step](two-decoders-oust-each-other-at-a-long-step.md)
 - Fixed: [An answer that could not be read back from its file went on from the wrong place](unread-piece-of-an-answer-ends-the-node.md)
 - Fixed: [From 18, a `NOT NULL` that was `NOT VALID` made an index the key, and set its table aside](unvalidated-not-null-sets-a-table-aside.md)
 - Fixed: [An `UPDATE` of keys could be in a deadlock that PostgreSQL would not have](update-of-keys-deadlocks-over-a-later-row.md)
@@ -991,6 +992,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
 - Fixed: [The slot moved to a bookmark that the standby decoder did not have yet](slot-passes-a-bookmark-that-the-standby-lacks.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](slow-standby-makes-commits-wait-for-an-open-job.md)
+- Fixed: [A slow sync on the source made the active decoder doubt its slot](slow-sync-on-the-source-ends-the-hold.md)
 - Fixed: [A job that writes many tables, or is slow, makes a replica grow with its small segments](small-segments-of-an-open-job.md)
 - Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](some-sorts-do-not-spill.md)
 - Fixed: [A large sort by long text could fail where it ought to spill](sort-of-long-text-runs-out-of-memory.md)
