@@ -59,6 +59,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Rows were lost if a load cleared `indisunique`, or `indisvalid` together with `indisready`](index-switched-off-by-other-flags-loses-rows.md)
 - Fixed: [A job was lost when another was resumed](job-is-lost-when-another-resumes.md)
 - Fixed: [A replica removed kept copies for room, and gave up a store that it could not keep](kept-copies-are-removed-for-room.md)
+- Fixed: [A kept copy lacked a table whose copy the replica had shown, and not yet synced](kept-copy-lacks-a-copy-that-was-not-synced.md)
 - Fixed: [A kept copy lacked a table whose copy had ended just before the replica crashed](kept-copy-lacks-a-table-copied-before-a-crash.md)
 - Fixed: [A kept copy lacked commits that the replica had shown before a crash](kept-copy-lacks-commits-shown-before-a-crash.md)
 - Fixed: [A kept copy refused a table that the source had been altering](kept-copy-refuses-a-table-that-was-being-altered.md)
@@ -989,6 +990,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A lock on a table that is a column's type holds up all commits](row-type-makes-commits-wait-for-a-lock.md)
 - Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](rows-computed-in-whole-batches-exceed-memory.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](set-tablespace-after-a-load-costs-a-copy.md)
+- Fixed: [A short query was planned as a report if its table's count ended meanwhile](short-query-becomes-a-report-as-a-count-ends.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
 - Fixed: [The slot moved to a bookmark that the standby decoder did not have yet](slot-passes-a-bookmark-that-the-standby-lacks.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](slow-standby-makes-commits-wait-for-an-open-job.md)
