@@ -95,7 +95,7 @@ impl<'a> Run<'a> {
                 return Ok(false);
             }
         }
-        if step.kept_by.is_some() && passed.is_none() {
+        if step.kept_by.is_some() && passed.is_none() && !matches!(&rows, Rows::Partitions(it) if it.reads_slots()) {
             self.passed.push((step, None));
         }
         if has_match || !joined.is_left_joined {

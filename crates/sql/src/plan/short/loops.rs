@@ -63,7 +63,7 @@ pub struct Step {
     pub slots: Range<usize>,
     /// Asked of each row, and of a left join's row of NULLs.
     pub conditions: Vec<Condition>,
-    /// `None` unless the loop may run again, and its feed would then give the same rows.
+    /// `None` unless the loop may run again, and its feed may then give the same rows.
     pub kept_by: Option<JoinKeys>,
 }
 
@@ -171,7 +171,7 @@ impl<'a> Planner<'a> {
             for step in steps.iter_mut().skip(std::ptr::eq(query, &self.tree.query).into()) {
                 let joined = &query.tables[step.table];
                 let conditions = if joined.is_left_joined { &joined.on } else { &step.conditions };
-                step.kept_by = step.feed.is_constant(joined).then(|| JoinKeys::among(conditions, joined));
+                step.kept_by = step.feed.may_be_constant(joined).then(|| JoinKeys::among(conditions, joined));
             }
         }
         Ok(Loops {
@@ -315,11 +315,12 @@ impl Feed {
         }
     }
 
-    /// Whether it reads no slot, and so gives the same rows all through a run.
-    fn is_constant(&self, joined: &Joined) -> bool {
+    /// Whether it reads no slot, as far as is known, and so gives the same rows all through a run.
+    fn may_be_constant(&self, joined: &Joined) -> bool {
         match self {
             Feed::Table(way) => way.outer_slots.is_empty(),
-            Feed::Partitions(partitions) => partitions.values().next().is_none(),
+            // Each may have other indexes, so only a pass over them can tell.
+            Feed::Partitions(_) => true,
             Feed::Queries(arms) => arms.iter().all(|arm| arm.is_constant),
             Feed::Computed { .. } => joined.needs.slots.is_empty(),
         }

@@ -34,6 +34,7 @@ struct Pass<'a> {
     plan: &'a Partitions,
     /// The heirs that have been opened. One may have several parents, as a partition cannot.
     heirs: FxHashSet<TableId>,
+    reads_slots: bool,
 }
 
 /// An encoded row of some member.
@@ -74,7 +75,7 @@ struct Head<'a> {
 impl<'a> PartitionRows<'a> {
     /// Finds the parent as the run's snapshot has it, and prunes its partitions.
     pub fn open(plan: &'a Partitions, run: &mut Run<'a>) -> SqlResult<PartitionRows<'a>> {
-        let mut pass = Pass { plan, heirs: FxHashSet::default() };
+        let mut pass = Pass { plan, heirs: FxHashSet::default(), reads_slots: false };
         let root = pass.open(descendant(&plan.parent, &plan.parent.name, run.planning.view)?, run)?;
         Ok(PartitionRows { pass, root })
     }
@@ -82,6 +83,11 @@ impl<'a> PartitionRows<'a> {
     /// The next row. Finding it may leave others' values in the parent's slots.
     pub fn next(&mut self, run: &mut Run<'a>) -> SqlResult<Option<MemberRow<'a>>> {
         self.pass.next(&mut self.root, run)
+    }
+
+    /// Whether any member so far has been pruned or searched by the values in slots. If none has, every pass is alike.
+    pub fn reads_slots(&self) -> bool {
+        self.pass.reads_slots
     }
 }
 
@@ -103,6 +109,7 @@ impl<'a> Pass<'a> {
     fn open(&mut self, table: Arc<Table>, run: &mut Run<'a>) -> SqlResult<Stream<'a>> {
         run.budget.open_partition()?;
         let member = &**run.members.alloc(self.plan.member(&table, run.planning)?);
+        self.reads_slots |= member.reads_slots();
         let mut streams = Vec::from_iter(member.own_rows.as_ref().map(|own| self.open_own(own, run)).transpose()?);
         if !table.children.is_empty() {
             let mut chosen = match table.partitioning.as_ref().zip(member.pruning.as_ref()) {

@@ -65,6 +65,14 @@ pub struct Member {
     pub own_rows: Option<OwnRows>,
 }
 
+impl Member {
+    /// Whether the values in any slots decide which of its children or rows are read.
+    pub fn reads_slots(&self) -> bool {
+        self.pruning.iter().flat_map(Access::values).any(|value| !reads_only(value, |_| false))
+            || self.own_rows.as_ref().is_some_and(|own| !own.way.outer_slots.is_empty())
+    }
+}
+
 /// How the rows that a member stores itself are read.
 pub struct OwnRows {
     pub way: Way,
