@@ -33,7 +33,7 @@ use super::name::Name;
 use super::portal::{Delivery, Portal, State, no_portal};
 use super::prepared::{Body, Prepared};
 use super::recording::Progress;
-use super::rows::{Call, Formats, Outcome, description};
+use super::rows::{Call, Formats, Outcome, put_description};
 use super::settings::isolation_of;
 use super::transaction::Block;
 use crate::client::{Bind, Client, Request, attend, protocol_violation};
@@ -437,9 +437,9 @@ impl Session<'_> {
 
     pub(super) fn describe(&mut self, describe: Describe) -> SqlResult<()> {
         let name = Name::from(describe.name);
-        let is_jdbc = self.settings.now().get("application_name") == "PostgreSQL JDBC Driver";
+        let is_jdbc = || self.settings.now().get("application_name") == "PostgreSQL JDBC Driver";
         let (statement, formats) = match describe.target_type {
-            b'S' => (self.statement(&name)?, is_jdbc.then(Formats::text)),
+            b'S' => (self.statement(&name)?, is_jdbc().then(Formats::text)),
             b'P' => self
                 .portals
                 .get(&name)
@@ -456,7 +456,8 @@ impl Session<'_> {
         }
         match columns {
             Some(_) => {
-                self.client.replies.send(description(&statement.describe(formats), formats.unwrap_or(Formats::text())))
+                let (columns, formats) = (statement.describe(formats), formats.unwrap_or(Formats::text()));
+                self.client.replies.append(|out| put_description(out, &columns, formats));
             }
             None => self.client.replies.send(NoData::new()),
         }

@@ -10,7 +10,6 @@ use freshet_types::row::Field;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::{Format, type_modifier, type_oid, type_size};
 use freshet_value::locale::Locale;
-use pgwire::messages::data::{FieldDescription, RowDescription};
 
 use crate::client::{Replies, Severity, protocol_violation, put_message};
 
@@ -95,12 +94,20 @@ impl Formats {
     }
 }
 
-pub fn description(columns: &[OutputColumn], formats: &Formats) -> RowDescription {
-    let field = |(index, OutputColumn { name, ty }): (usize, &OutputColumn)| {
-        let format = i16::from(formats.of(index) == Format::Binary);
-        FieldDescription::new(name.clone(), 0, 0, type_oid(*ty), type_size(*ty), type_modifier(*ty), format)
-    };
-    RowDescription::new(columns.iter().enumerate().map(field).collect())
+/// Appends a RowDescription. It is written in place, since libpq asks for one with every execution.
+pub fn put_description(out: &mut Vec<u8>, columns: &[OutputColumn], formats: &Formats) {
+    put_message(out, b'T', |out| {
+        out.extend((columns.len() as u16).to_be_bytes());
+        for (index, OutputColumn { name, ty }) in columns.iter().enumerate() {
+            out.extend_from_slice(name.as_bytes());
+            // The name's end, and no table's oid or column.
+            out.extend([0; 7]);
+            out.extend(type_oid(*ty).to_be_bytes());
+            out.extend(type_size(*ty).to_be_bytes());
+            out.extend(type_modifier(*ty).to_be_bytes());
+            out.extend(i16::from(formats.of(index) == Format::Binary).to_be_bytes());
+        }
+    });
 }
 
 fn put_row(out: &mut Vec<u8>, row: &[Value], columns: &[OutputColumn], formats: &Formats, locale: &Locale) {
@@ -165,7 +172,7 @@ impl RowSink for RowWriter<'_> {
     fn describe(&mut self, columns: &[OutputColumn]) {
         if std::mem::take(&mut self.announces) {
             self.replies.withhold();
-            self.replies.send(description(columns, self.formats));
+            self.replies.append(|out| put_description(out, columns, self.formats));
             self.columns = columns.to_vec().into();
         }
     }

@@ -75,8 +75,8 @@ fn entry(ty: Type) -> Entry {
         let &(_, name, oid, array_oid) = OID_KINDS.iter().find(|it| it.0 == kind).expect("every kind is listed");
         return (ty, oid, array_oid, 4, name, name);
     }
-    let same_kind = |entry: &Entry| std::mem::discriminant(&entry.0) == std::mem::discriminant(&ty);
-    TYPES.into_iter().find(same_kind).expect("every type is listed")
+    let same_kind = |entry: &&Entry| std::mem::discriminant(&entry.0) == std::mem::discriminant(&ty);
+    *TYPES.iter().find(same_kind).expect("every type is listed")
 }
 
 pub fn type_oid(ty: Type) -> u32 {

@@ -1,6 +1,7 @@
 //! Runs the nested loops of one SELECT.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::mem::take;
 use std::ops::Range;
 use std::{slice, vec};
 
@@ -9,10 +10,10 @@ use freshet_types::wire::Cursor;
 use freshet_types::{SqlResult, Table};
 use freshet_value::array::Array;
 
-use super::kept::{HeldRow, JoinKeys, KeptRow, with_keys};
+use super::kept::{JoinKeys, Kept, KeptRow, Row, with_keys};
 use super::key::{Fields, Key};
 use super::loops::{Arm, Feed, Step, Wanted};
-use super::partition_rows::{MemberRow, PartitionRows};
+use super::partition_rows::PartitionRows;
 use super::reader::Reader;
 use super::run::{Nest, Run, Visit};
 use crate::placement::note_work;
@@ -25,12 +26,6 @@ enum Rows<'a> {
     Partitions(PartitionRows<'a>),
     Listed(vec::IntoIter<Fields<'a>>),
     Kept(slice::Iter<'a, KeptRow<'a>>),
-}
-
-#[derive(Clone, Copy)]
-enum Row<'a> {
-    Held(HeldRow<'a>),
-    OfMember(MemberRow<'a>),
 }
 
 impl<'a> Run<'a> {
@@ -66,7 +61,7 @@ impl<'a> Run<'a> {
         let joined = &nest.query.tables[step.table];
         let passed = step.kept_by.as_ref().and_then(|_| self.passed.iter().position(|it| std::ptr::eq(it.0, step)));
         let mut rows = match step.kept_by.as_ref().zip(passed) {
-            Some((keys, passed)) => Rows::Kept(self.kept_rows(nest, keys, passed)?.iter()),
+            Some((keys, passed)) => Rows::Kept(self.kept_rows(keys, passed)?.iter()),
             None => self.open(nest, step)?,
         };
         let mut ahead = Vec::new();
@@ -79,7 +74,9 @@ impl<'a> Run<'a> {
             }
         }
         let (mut ahead, mut has_match) = (ahead.into_iter(), false);
+        let mut seen = (step.kept_by.is_some() && passed.is_none()).then(Vec::new);
         while let Some(row) = ahead.next().map_or_else(|| self.next_row(&mut rows), |row| Ok(Some(row)))? {
+            seen.iter_mut().for_each(|seen| seen.push(row));
             self.fill_slots(step, row)?;
             if !self.all_hold(&joined.on)? {
                 continue;
@@ -95,8 +92,9 @@ impl<'a> Run<'a> {
                 return Ok(false);
             }
         }
-        if step.kept_by.is_some() && passed.is_none() && !matches!(&rows, Rows::Partitions(it) if it.reads_slots()) {
-            self.passed.push((step, None));
+        if let Some(seen) = seen.filter(|_| !matches!(&rows, Rows::Partitions(it) if it.reads_slots())) {
+            self.budget.bytes.spend(size_of_val(&seen[..]))?;
+            self.passed.push((step, Kept::Passed(seen)));
         }
         if has_match || !joined.is_left_joined {
             return Ok(true);
@@ -106,33 +104,28 @@ impl<'a> Run<'a> {
     }
 
     /// The rows that may join those in the slots, of the loop at this place among those that have [passed](Run::passed).
-    fn kept_rows(&mut self, nest: Nest<'a>, keys: &'a JoinKeys, passed: usize) -> SqlResult<&'a [KeptRow<'a>]> {
-        let all = match self.passed[passed] {
-            (_, Some(all)) => all,
-            (step, None) => {
-                let all = self.sorted_rows(nest, step, &keys.own)?;
-                self.passed[passed].1.insert(all)
+    fn kept_rows(&mut self, keys: &'a JoinKeys, passed: usize) -> SqlResult<&'a [KeptRow<'a>]> {
+        let sorted = match &mut self.passed[passed] {
+            (_, Kept::Sorted(sorted)) => *sorted,
+            (step, Kept::Passed(rows)) => {
+                let (step, rows) = (*step, take(rows));
+                let sorted = self.sorted_rows(step, rows, &keys.own)?;
+                self.passed[passed].1 = Kept::Sorted(sorted);
+                sorted
             }
         };
-        Ok(with_keys(all, self.fields(keys.sought.iter())?))
+        Ok(with_keys(sorted, self.fields(keys.sought.iter())?))
     }
 
-    /// All the rows of a loop's feed, in the order of their `keys`. A row in which one is NULL joins nothing, and is left out.
-    fn sorted_rows(&mut self, nest: Nest<'a>, step: &'a Step, keys: &'a [Expr]) -> SqlResult<&'a [KeptRow<'a>]> {
-        let (mut rows, mut kept) = (self.open(nest, step)?, Vec::new());
-        while let Some(row) = self.next_row(&mut rows)? {
+    /// A loop's rows in the order of their `keys`. A row in which one is NULL joins nothing, and is left out.
+    fn sorted_rows(&mut self, step: &Step, rows: Vec<Row<'a>>, keys: &'a [Expr]) -> SqlResult<&'a [KeptRow<'a>]> {
+        self.budget.bytes.spend(rows.len() * size_of::<KeptRow>())?;
+        let mut kept = Vec::with_capacity(rows.len());
+        for row in rows {
+            self.pay_for_visit()?;
             self.fill_slots(step, row)?;
-            let held = match row {
-                Row::Held(held) => held,
-                Row::OfMember(_) => {
-                    let fields = self.new_fields(step.slots.len())?;
-                    fields.copy_from_slice(&self.row[step.slots.clone()]);
-                    HeldRow::Decoded(fields)
-                }
-            };
-            self.budget.bytes.spend(size_of::<KeptRow>())?;
             let keys = self.fields(keys.iter())?;
-            kept.extend((!keys.contains(&Field::Null)).then_some((keys, held)));
+            kept.extend((!keys.contains(&Field::Null)).then_some((keys, row)));
         }
         kept.sort_by_key(|&(keys, _)| Key(keys));
         Ok(self.arena.alloc_slice_copy(&kept))
@@ -217,10 +210,10 @@ impl<'a> Run<'a> {
 
     fn next_row(&mut self, rows: &mut Rows<'a>) -> SqlResult<Option<Row<'a>>> {
         Ok(match rows {
-            Rows::Table(reader, table) => self.next_of(reader)?.map(|row| Row::Held(HeldRow::Encoded(row, table))),
+            Rows::Table(reader, table) => self.next_of(reader)?.map(|row| Row::Encoded(row, table)),
             Rows::Partitions(rows) => rows.next(self)?.map(Row::OfMember),
-            Rows::Listed(rows) => self.pay_for_visit().map(|()| rows.next().map(HeldRow::Decoded).map(Row::Held))?,
-            Rows::Kept(rows) => self.pay_for_visit().map(|()| rows.next().map(|&(_, row)| Row::Held(row)))?,
+            Rows::Listed(rows) => self.pay_for_visit().map(|()| rows.next().map(Row::Decoded))?,
+            Rows::Kept(rows) => self.pay_for_visit().map(|()| rows.next().map(|&(_, row)| row))?,
         })
     }
 
@@ -234,14 +227,14 @@ impl<'a> Run<'a> {
     fn fill_slots(&mut self, step: &Step, row: Row<'a>) -> SqlResult<()> {
         let slots = &mut self.row[step.slots.clone()];
         match row {
-            Row::Held(HeldRow::Encoded(row, table)) => {
+            Row::Encoded(row, table) => {
                 let mut cursor = Cursor(row);
                 for (field, column) in slots.iter_mut().zip(&table.columns) {
                     *field = column.read(&mut cursor)?;
                 }
             }
             Row::OfMember(row) => row.fill_slots(self)?,
-            Row::Held(HeldRow::Decoded(fields)) => slots.copy_from_slice(&fields[..slots.len()]),
+            Row::Decoded(fields) => slots.copy_from_slice(&fields[..slots.len()]),
         }
         Ok(())
     }

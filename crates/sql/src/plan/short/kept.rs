@@ -5,13 +5,14 @@
 //! ```
 //!
 //! No index takes `day`, so each of the 365 passes would fetch all the depot's parcels. Once a pass has gone to its end,
-//! the next reads them one last time, and sorts them by their side of the join's equalities. Later passes find their rows
-//! by bisection. Those still come in the feed's order, and are still asked every condition.
+//! the next sorts its rows by their side of the join's equalities. From then on a pass finds its rows by bisection.
+//! Those still come in the feed's order, and are still asked every condition.
 
 use freshet_types::Table;
 use freshet_value::compare::Comparison;
 
 use super::key::{Fields, Key};
+use super::partitions::OwnRows;
 use crate::plan::tree::{Condition, Joined};
 use crate::plan::walk::each_column;
 use crate::scalar::Expr;
@@ -51,13 +52,28 @@ impl JoinKeys {
 
 /// A row that lies in a run's arena.
 #[derive(Clone, Copy)]
-pub enum HeldRow<'a> {
+pub enum Row<'a> {
     Encoded(&'a [u8], &'a Table),
+    OfMember(MemberRow<'a>),
     Decoded(Fields<'a>),
 }
 
+/// An encoded row of some member of a hierarchy.
+#[derive(Clone, Copy)]
+pub struct MemberRow<'a> {
+    pub bytes: &'a [u8],
+    pub member: &'a OwnRows,
+}
+
+/// All the rows of one loop's feed.
+pub enum Kept<'a> {
+    /// As its one whole pass so far has had them.
+    Passed(Vec<Row<'a>>),
+    Sorted(&'a [KeptRow<'a>]),
+}
+
 /// One of a feed's rows, after the values of its [own keys](JoinKeys::own).
-pub type KeptRow<'a> = (Fields<'a>, HeldRow<'a>);
+pub type KeptRow<'a> = (Fields<'a>, Row<'a>);
 
 /// Those of some sorted rows that have these keys.
 pub fn with_keys<'a>(sorted: &'a [KeptRow<'a>], sought: Fields<'_>) -> &'a [KeptRow<'a>] {

@@ -13,6 +13,7 @@ use freshet_types::{KeyRange, SqlResult, Table, TableId};
 use rustc_hash::FxHashSet;
 
 use super::budget::too_long;
+use super::kept::MemberRow;
 use super::key::Fields;
 use super::partitions::{OwnRows, Partitions};
 use super::reader::Reader;
@@ -35,13 +36,6 @@ struct Pass<'a> {
     /// The heirs that have been opened. One may have several parents, as a partition cannot.
     heirs: FxHashSet<TableId>,
     reads_slots: bool,
-}
-
-/// An encoded row of some member.
-#[derive(Clone, Copy)]
-pub struct MemberRow<'a> {
-    bytes: &'a [u8],
-    member: &'a OwnRows,
 }
 
 enum Stream<'a> {

@@ -18,7 +18,7 @@ use typed_arena::Arena;
 
 use super::ShortPlan;
 use super::budget::Budget;
-use super::kept::KeptRow;
+use super::kept::Kept;
 use super::key::{Fields, Key};
 use super::loops::{Loops, Step};
 use super::orders::cheapest;
@@ -50,8 +50,8 @@ pub struct Run<'a> {
     pub row: Vec<Field<'a>>,
     /// The rows of each query so far that reads no outer slot.
     kept: Vec<(&'a Query, &'a [Fields<'a>])>,
-    /// The loops whose rows [can be kept](super::kept) and have been read to their end, with those rows once they are kept.
-    pub passed: Vec<(&'a Step, Option<&'a [KeptRow<'a>]>)>,
+    /// The loops whose rows [can be kept](super::kept) and have been read to their end.
+    pub passed: Vec<(&'a Step, Kept<'a>)>,
     /// For the partitions, which are planned as the run comes to them.
     pub planning: Planning<'a>,
     /// Keeps those plans for as long as they may be read by.

@@ -46,7 +46,7 @@ async fn a_wide_row_is_read_through_an_index_or_by_a_join_like_any_other() {
 
 /// Each of these would read its 300 parcels a hundred times, which is more than a run may.
 #[tokio::test]
-async fn rows_that_no_key_joins_are_read_twice_at_most() {
+async fn rows_that_no_key_joins_are_read_only_once() {
     let pair = Pair::start().await;
     pair.change(PARCELS).await;
     let days = "generate_series(0, 99) d";
