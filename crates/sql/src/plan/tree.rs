@@ -35,7 +35,8 @@ pub struct Tree {
     /// The subqueries of every level. Each comes after those within it.
     pub subqueries: Vec<Subquery>,
     pub slots: Vec<Slot>,
-    /// Whether some function in it may give another value, or have an effect, each time it is called.
+    /// Whether some function in it may give another value, or have an effect, each time it is called. A draw
+    /// such as `random()` does not count among the outputs of `query`, or in an order that it holds.
     pub is_volatile: bool,
     /// Whether it may call one of the source's functions that has not been inlined.
     pub runs_routines: bool,

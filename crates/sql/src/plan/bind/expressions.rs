@@ -9,6 +9,7 @@ use freshet_value::compare::Comparison;
 use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, SelectItem};
 
+use super::draws::is_draw;
 use super::{Block, QueryBinder};
 use crate::namespace::PG_CATALOG;
 use crate::plan::reads::{Meaning, TableRead};
@@ -68,7 +69,8 @@ impl<'a> QueryBinder<'a> {
         }
         each_part(&value.expr, &mut |part| {
             self.nodes += 1;
-            self.is_volatile |= part.is_volatile_call();
+            self.draws += usize::from(is_draw(part));
+            self.is_volatile |= part.is_volatile_call() && !is_draw(part);
             self.changes_settings |= matches!(part, Expr::Call(function, _) if function.name == "set_config");
             self.runs_routines |= matches!(part, Expr::Routine(..));
         });

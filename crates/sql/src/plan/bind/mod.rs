@@ -9,6 +9,7 @@ mod aggregates;
 mod collected;
 mod common_tables;
 mod compound;
+mod draws;
 mod expressions;
 mod from;
 mod grouping_sets;
@@ -68,7 +69,9 @@ struct QueryBinder<'a> {
     levels: Vec<Level>,
     /// How many nodes of other expressions enclose the one that is being bound.
     depth: usize,
+    /// Whether it has a volatile call other than a [draw](draws), and how many draws it has.
     is_volatile: bool,
+    draws: usize,
     changes_settings: bool,
     /// The slots in the keys of groups and partitions whose equal values can look different.
     inexact_keys: Vec<usize>,
@@ -131,13 +134,15 @@ pub fn bind(
         levels: Vec::new(),
         depth: 0,
         is_volatile: false,
+        draws: 0,
         changes_settings: false,
         inexact_keys: Vec::new(),
         runs_routines: false,
         has_partial_star: false,
         nodes: 0,
     };
-    let Block { query, items } = binder.settled_query(query)?;
+    let Block { mut query, items } = binder.settled_query(query)?;
+    binder.is_volatile |= binder.draws > 0 && (binder.runs_routines || !draws::take_draws(&mut query, binder.draws));
     // Only a report watches which settings a function reads.
     refuse(&[(
         binder.changes_settings && binder.calls_since(0).next().is_some(),

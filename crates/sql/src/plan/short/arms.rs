@@ -6,7 +6,7 @@
 use freshet_types::SqlResult;
 use freshet_value::compare::Comparison;
 
-use super::loops::{Arm, Partial, Planner, Wanted};
+use super::loops::{Arm, Partial, Planner, Wanted, is_volatile};
 use crate::plan::refuse;
 use crate::plan::rewrite::pushdown::{moved_into, over_outputs};
 use crate::plan::tree::{Admits, Condition, Joined, NODES_MAX, Needs, Query};
@@ -61,7 +61,7 @@ impl Planner<'_> {
     /// Whether the parent's first rows are among the arm's first rows in the parent's order.
     fn takes_limit(&self, arm: &Query, admits: Admits, joined: &Joined, parent: &Partial<'_>) -> bool {
         let may_move = |value: &Expr| match admits {
-            Admits::Any => self.can_leave(value, joined, arm),
+            Admits::Any => !is_volatile(value) && self.can_leave(value, joined, arm),
             Admits::Leakproof => matches!(value, Expr::Column(slot) if joined.slots.contains(slot)),
             Admits::Nothing => false,
         };

@@ -369,7 +369,8 @@ fn rows_until_limit(query: &Query) -> f64 {
     }
 }
 
-fn is_volatile(expr: &Expr) -> bool {
+/// Whether `expr` may have another value each time.
+pub fn is_volatile(expr: &Expr) -> bool {
     let mut is_volatile = false;
     each_part(expr, &mut |part| {
         is_volatile |= part.is_volatile_call();

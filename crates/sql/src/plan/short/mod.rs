@@ -11,7 +11,7 @@
 //! That is done after an error too. The loops may ask a condition or a subquery of a row that
 //! PostgreSQL would not have asked it of, and such an error must not be the statement's.
 //!
-//! Nothing volatile is taken, since it could then be evaluated twice.
+//! Nothing that has an effect is taken, since it could then be evaluated twice.
 
 mod arms;
 mod budget;

@@ -1,7 +1,9 @@
 //! Reads of few rows that would cost a scan of their table, or a pass over it for each row, if they became reports.
 
+use std::collections::BTreeSet;
+
 use super::Pair;
-use crate::harness::wait_for;
+use crate::harness::{sql, wait_for};
 
 /// One row in 500 is wide, and a dropped column lies before those that are read.
 const WAYBILLS: &str = "
@@ -77,4 +79,28 @@ async fn rows_that_no_key_joins_are_read_only_once() {
     // A key that cannot be computed for a row which an earlier condition drops.
     let guarded = "depot = 1 AND day > 1 AND 1000 / (day - 1) = d";
     pair.compare(&format!("SELECT d, p.id FROM {days} LEFT JOIN parcels p ON {guarded} ORDER BY 1, 2")).await;
+}
+
+#[tokio::test]
+async fn a_random_value_is_drawn_once_for_each_row_whether_by_row_or_in_a_report() {
+    let pair = Pair::start().await;
+    pair.change(PARCELS).await;
+    let replica = pair.trio.replica.connect().await;
+    let rows = "FROM parcels p JOIN scans s ON (s.gate = 1 AND s.id = p.id) WHERE p.depot = 1";
+    let answer = async |query: String, is_by_row: bool| {
+        assert_eq!(pair.ends_by_row(&query).await, is_by_row, "{query}");
+        sql(&replica, &query).await
+    };
+    let count_distinct = |values: &[String]| BTreeSet::from_iter(values).len();
+
+    assert_eq!(count_distinct(&answer(format!("SELECT gen_random_uuid() {rows} ORDER BY p.day"), true).await), 300);
+    let shuffled = format!("SELECT p.id {rows} ORDER BY random()");
+    let [first, second] = [answer(shuffled.clone(), true).await, answer(shuffled, true).await];
+    assert_ne!(first, second);
+    assert_eq!((count_distinct(&first), BTreeSet::from_iter(first)), (300, BTreeSet::from_iter(second)));
+
+    // In each of these, one value is read twice.
+    assert!(answer(format!("SELECT gen_random_uuid() AS u {rows} ORDER BY u"), false).await.is_sorted());
+    assert!(answer(format!("SELECT gen_random_uuid() {rows} ORDER BY gen_random_uuid()"), false).await.is_sorted());
+    assert_eq!(answer(format!("SELECT r = r FROM (SELECT random() AS r {rows}) drawn"), false).await, ["t"; 300]);
 }
