@@ -7,8 +7,9 @@ use freshet_types::Progress;
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::SourceXid;
-use super::spill::{Spill, Spilled};
-use crate::Result;
+use super::pile::{Block, Pile};
+use super::spill::Spilled;
+use crate::{Budget, Result};
 
 /// With more in memory, the older half is spilled.
 const RECENT_MAX: usize = 4096;
@@ -30,16 +31,15 @@ pub(super) enum Start {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Ranges {
-    spilled: Vec<Spilled>,
-    spilled_count: usize,
-    /// Lies between those and the recent ones.
-    parked: Option<Spilled>,
+    spilled: Pile<Range>,
+    /// These many lie between those and the recent ones.
+    parked: Option<(usize, Spilled)>,
     pub recent: Vec<Range>,
 }
 
 impl Ranges {
     pub fn height(&self) -> usize {
-        self.spilled_count + self.recent.len()
+        self.spilled.len() + self.parked.as_ref().map_or(0, |&(count, _)| count) + self.recent.len()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -68,8 +68,9 @@ impl Ranges {
 
     /// Brings spilled ones back, until this many are in memory or all are.
     pub fn recall(&mut self, count: usize) -> Result<()> {
-        while let Some(block) = self.spilled.pop_if(|_| self.recent.len() < count) {
-            self.take_back(&block)?;
+        while self.recent.len() < count && !self.spilled.is_empty() {
+            assert!(self.parked.is_none(), "the parked ranges come back first");
+            self.recent.splice(..0, self.spilled.pop()?);
         }
         Ok(())
     }
@@ -79,36 +80,43 @@ impl Ranges {
     }
 
     /// There must be no pending changes.
-    pub fn spill_older(&mut self, spill: &Spill) {
+    pub fn spill_older(&mut self, budget: &Budget) {
         while self.is_crowded() {
-            let block = self.put(RECENT_MAX / 2, spill);
-            self.spilled.push(block);
+            self.spilled.push(self.recent.drain(..RECENT_MAX / 2).collect(), budget);
+        }
+    }
+
+    /// Spills those whose changes have been placed, unless they are few.
+    pub fn spill_placed(&mut self, budget: &Budget) {
+        let last = self.recent.iter().rposition(|range| matches!(range.start, Start::Placed(_)));
+        if let Some(last) = last.filter(|&last| last > budget.sizes.unspilled_entries && self.parked.is_none()) {
+            self.spilled.push(self.recent.drain(..last).collect(), budget);
+            self.recent.shrink_to_fit();
         }
     }
 
     /// Until [`Ranges::wake`], only the top one may be looked at.
-    pub fn park(&mut self, spill: &Spill) {
-        if self.recent.len() > 1 {
-            self.parked = Some(self.put(self.recent.len() - 1, spill));
+    pub fn park(&mut self, budget: &Budget) {
+        self.spill_placed(budget);
+        if let [older @ .., top] = &self.recent[..]
+            && !older.is_empty()
+        {
+            let bytes = postcard::to_stdvec(older).expect("ranges are plain data");
+            self.parked = Some((older.len(), budget.spill.put(bytes)));
+            self.recent = vec![*top];
         }
         self.recent.shrink_to_fit();
     }
 
     pub fn wake(&mut self) -> Result<()> {
-        self.parked.take().map_or(Ok(()), |block| self.take_back(&block))
-    }
-
-    fn put(&mut self, count: usize, spill: &Spill) -> Spilled {
-        let bytes = postcard::to_stdvec(&self.recent[..count]).expect("ranges are plain data");
-        self.recent.drain(..count);
-        self.spilled_count += count;
-        spill.put(bytes)
-    }
-
-    fn take_back(&mut self, block: &Spilled) -> Result<()> {
-        let ranges: Vec<Range> = postcard::from_bytes(&block.read()?).expect("they were encoded here");
-        self.spilled_count -= ranges.len();
-        self.recent.splice(..0, ranges);
+        if let Some((_, parked)) = self.parked.take() {
+            let older: Vec<Range> = postcard::from_bytes(&parked.read()?).expect("they were encoded here");
+            self.recent.splice(..0, older);
+        }
         Ok(())
+    }
+
+    pub fn blocks(&mut self) -> impl Iterator<Item = &mut Block> {
+        self.spilled.blocks()
     }
 }

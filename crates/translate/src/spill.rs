@@ -42,6 +42,8 @@ struct Space {
     holes: BTreeMap<u64, u64>,
     puts: u64,
     puts_checked: u64,
+    #[cfg(test)]
+    reads: u64,
     failure: Option<Interruption>,
 }
 
@@ -66,6 +68,12 @@ impl Spill {
         let puts = space.puts;
         let has_put = std::mem::replace(&mut space.puts_checked, puts) != puts;
         space.failure.take().map_or(Ok(has_put), Err)
+    }
+
+    /// How often the file has been read.
+    #[cfg(test)]
+    pub fn reads(&self) -> u64 {
+        self.0.as_ref().map_or(0, |owner| owner.space.lock().reads)
     }
 
     pub fn put(&self, mut bytes: Vec<u8>) -> Spilled {
@@ -94,6 +102,10 @@ impl Spilled {
                 return Ok(());
             }
         };
+        #[cfg(test)]
+        {
+            owner.space.lock().reads += 1;
+        }
         let start = out.len();
         out.resize(start + length, 0);
         let (bytes, file) = (&mut out[start..], owner.space.lock().file.clone().expect("it holds these bytes"));

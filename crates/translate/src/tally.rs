@@ -3,7 +3,8 @@
 //!
 //! A rollback voids a suffix of the transaction's changes. So each part that a rollback may void is
 //! remembered, and taken off the totals again then. A job may have millions of savepoints, so only
-//! the latest parts are in memory.
+//! the latest parts are in memory. It may also write thousands of tables, so the totals are spilled
+//! too while it is parked, and are added up at its commit.
 
 use std::collections::BTreeMap;
 
@@ -12,19 +13,24 @@ use freshet_types::change::positioned;
 use freshet_types::{Lsn, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
-use crate::spill::{Spill, Spilled};
+use crate::pile::{Block, Pile};
+use crate::{Budget, Result};
 
 /// With more parts in memory, they are spilled.
 const RECENT_MAX: usize = 8192;
-/// So many stay in memory while the transaction is parked, since a spilled block takes some room too.
-const PARKED_MAX: usize = 16;
+/// What a total takes, with the spare room of a map.
+const TOTAL_BYTES: usize = 32;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Tally {
+    /// What has been added since the totals were last spilled.
     totals: BTreeMap<TableId, i64>,
-    /// Blocks of the parts that come before the recent ones.
-    spilled: Vec<Spilled>,
+    /// A table may come more than once.
+    spilled_totals: Pile<(TableId, i64)>,
+    /// How many tables there were when those were last added up.
+    tables: usize,
+    /// The parts that come before the recent ones.
+    spilled: Pile<Part>,
     recent: Vec<Part>,
 }
 
@@ -52,44 +58,73 @@ impl Tally {
             while let Some(part) = self.recent.pop_if(|part| part.start >= from) {
                 *self.totals.entry(part.table).or_default() -= part.net;
             }
-            let Some(block) = self.spilled.pop_if(|_| self.recent.is_empty()) else { return Ok(()) };
-            self.recent = postcard::from_bytes(&block.read()?).expect("they were encoded here");
+            if !self.recent.is_empty() || self.spilled.is_empty() {
+                return Ok(());
+            }
+            self.recent = self.spilled.pop()?;
         }
+    }
+
+    /// Brings all totals into memory. Call this before asking about any.
+    pub fn add_up(&mut self) -> Result<()> {
+        while !self.spilled_totals.is_empty() {
+            for (table, net) in self.spilled_totals.pop()? {
+                *self.totals.entry(table).or_default() += net;
+            }
+        }
+        self.tables = self.totals.len();
+        Ok(())
+    }
+
+    fn whole_totals(&self) -> &BTreeMap<TableId, i64> {
+        assert!(self.spilled_totals.is_empty(), "the totals have been added up");
+        &self.totals
     }
 
     /// What the changes so far do to this table, with those that are still `pending`.
     pub fn net(&self, table: TableId, pending: &[u8]) -> i64 {
-        [&self.totals, &nets(pending)].into_iter().filter_map(|nets| nets.get(&table)).sum()
+        [self.whole_totals(), &nets(pending)].into_iter().filter_map(|nets| nets.get(&table)).sum()
     }
 
     /// Whether the changes so far, or those that are still `pending`, write this table.
     pub fn has(&self, table: TableId, pending: &[u8]) -> bool {
-        self.totals.contains_key(&table) || nets(pending).contains_key(&table)
+        self.whole_totals().contains_key(&table) || nets(pending).contains_key(&table)
     }
 
     /// What replicas must be told just after the commit.
     pub fn entries(&self) -> Vec<(TableId, Entry)> {
-        self.totals.iter().map(|(&table, &net)| (table, Entry::Add(net))).collect()
+        self.whole_totals().iter().map(|(&table, &net)| (table, Entry::Add(net))).collect()
     }
 
     /// What [`Tally::park`] would free.
-    pub fn memory_bytes(&self) -> usize {
-        self.recent.len().saturating_sub(PARKED_MAX) * size_of::<Part>()
+    pub fn memory_bytes(&self, budget: &Budget) -> usize {
+        let spillable = |count: usize| if count > budget.sizes.unspilled_entries { count } else { 0 };
+        spillable(self.recent.len()) * size_of::<Part>() + spillable(self.totals.len()) * TOTAL_BYTES
     }
 
     /// Keeps the parts in memory within their bound.
-    pub fn spill_older(&mut self, spill: &Spill) {
+    pub fn spill_older(&mut self, budget: &Budget) {
         if self.recent.len() > RECENT_MAX {
-            self.park(spill);
+            self.park(budget);
         }
     }
 
-    /// Spills the parts, unless they are few. A cut reads them back by itself.
-    pub fn park(&mut self, spill: &Spill) {
-        if self.recent.len() > PARKED_MAX {
-            let parts = std::mem::take(&mut self.recent);
-            self.spilled.push(spill.put(postcard::to_stdvec(&parts).expect("parts are plain data")));
+    /// Spills the parts and the totals, unless they are few. A cut reads back what it needs by itself.
+    pub fn park(&mut self, budget: &Budget) {
+        if self.recent.len() > budget.sizes.unspilled_entries {
+            self.spilled.push(std::mem::take(&mut self.recent), budget);
         }
+        if self.totals.len() > budget.sizes.unspilled_entries {
+            if self.spilled_totals.len() >= 2 * self.tables {
+                // What cannot be read stays, and fails the commit.
+                let _ = self.add_up();
+            }
+            self.spilled_totals.push(std::mem::take(&mut self.totals).into_iter().collect(), budget);
+        }
+    }
+
+    pub fn blocks(&mut self) -> impl Iterator<Item = &mut Block> {
+        self.spilled.blocks().chain(self.spilled_totals.blocks())
     }
 }
 
@@ -116,7 +151,7 @@ mod tests {
 
     #[test]
     fn a_rollback_takes_back_parts_that_have_been_spilled() {
-        let (mut tally, spill, table) = (Tally::default(), Spill::default(), TableId(70));
+        let (mut tally, budget, table) = (Tally::default(), Budget::default(), TableId(70));
         let change = |op| {
             let mut bytes = Vec::new();
             Change { op, table, key: b"key", row: &[] }.encode(&mut bytes);
@@ -125,12 +160,27 @@ mod tests {
         tally.add(Lsn(0), &[Op::Delete, Op::Update, Op::Delete].map(change).concat(), false);
         for start in 1..=30_000 {
             tally.add(Lsn(start), &change(if start % 2 == 0 { Op::Insert } else { Op::Moved }), true);
-            tally.spill_older(&spill);
+            tally.spill_older(&budget);
         }
         assert_eq!(tally.net(table, &change(Op::Insert)), 29_999);
         tally.cut(Lsn(101)).unwrap();
         assert_eq!(tally.entries(), [(table, Entry::Add(98))]);
         tally.cut(Lsn(1)).unwrap();
         assert_eq!(tally.entries(), [(table, Entry::Add(-2))]);
+    }
+
+    #[test]
+    fn the_totals_of_many_tables_are_parked_and_take_no_more_room_for_being_written_again() {
+        let (mut tally, budget) = (Tally::default(), Budget::default());
+        for start in 0..20_000 {
+            let mut bytes = Vec::new();
+            Change { op: Op::Insert, table: TableId(100 + start % 500), key: b"key", row: &[] }.encode(&mut bytes);
+            tally.add(Lsn(start), &bytes, true);
+            tally.park(&budget);
+            assert!(tally.memory_bytes(&budget) == 0 && tally.totals.len() <= 16 && tally.spilled_totals.len() < 1100);
+        }
+        tally.cut(Lsn(15_000)).unwrap();
+        tally.add_up().unwrap();
+        assert_eq!(tally.entries(), Vec::from_iter((100..600).map(|table| (TableId(table), Entry::Add(30)))));
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use freshet_stream::Stream;
 use freshet_translate::pgoutput::SourceXid;
-use freshet_translate::{ResumingJobs, Spill, Spilled, Translator};
+use freshet_translate::{ResumingJobs, SavedJob, Spill, Translator};
 use freshet_types::{Bookmark, Fault, Lsn, Xid};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -24,7 +24,7 @@ pub(crate) struct Jobs {
     whole: Mutex<Seen>,
     writers: Mutex<Seen>,
     /// Those that the last session left in its bookmarks, until this one takes them up.
-    pub(super) states: Mutex<BTreeMap<Xid, Spilled>>,
+    pub(super) states: Mutex<BTreeMap<Xid, SavedJob>>,
     /// Every node has synced their spools up to this position of the stream.
     pub synced: Mutex<Lsn>,
     /// Those that the slot has outrun, and that this session could not resume.

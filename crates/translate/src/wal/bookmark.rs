@@ -10,11 +10,15 @@
 //!                       ↑─────────────┴─────────┘  the job was idle
 //! ```
 //!
+//! What grows with a job's savepoints and tables lies in [blocks](super::saved_blocks), which the state only names. So a
+//! bookmark costs what the job has added since its last.
+//!
 //! No answer depends on there being one. The slot keeps each job's WAL from its start, unless it must
 //! [outrun](super::outrunning) the job, and a bookmark that is then lost costs a copy of the job's tables.
 
 use freshet_types::{Bookmark, Checksum, DISK_VERSION, Lsn, TableId};
 use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::marks::{Mark, WrittenState};
@@ -22,12 +26,14 @@ use super::open::{Open, OpenTransactions};
 use super::outrunning::Cap;
 use crate::overtaking::Key;
 use crate::pgoutput::{Oid, SourceXid};
+use crate::pile::Block;
 use crate::transaction::Transaction;
 use crate::{Rows, Sequencer, Translator};
 
-/// A job with more to remember, which is about 50,000 savepoints, gets no bookmark until the slot's cap presses.
+/// A job with a larger state, as one that ends in a wide row has, gets no bookmark until the slot's cap presses.
 const USUAL_STATE_BYTES_MAX: usize = 2 << 20;
 /// It may then have a share of the budget more, up to this. The widest row fits in that, and that in a frame.
+/// New blocks may always fill that much.
 const STATE_BYTES_MAX: usize = 18 << 20;
 /// To find that a state has not changed costs this fraction of writing it.
 const UNWRITTEN_DIVISOR: usize = 8;
@@ -40,7 +46,7 @@ const PERIOD_POSITIONS_MAX: u64 = Bookmark::SOUGHT_WITHIN / 2;
 /// The state is stored by position, so only the release that wrote it reads it.
 const RELEASE: (&str, u16) = (env!("CARGO_PKG_VERSION"), DISK_VERSION);
 
-/// What every bookmark begins with. The compressed [`State`] follows, unless an earlier bookmark has that.
+/// What every bookmark begins with. Its [`Blocks`] and the compressed [`State`] follow, unless an earlier bookmark has those.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Heading {
     pub place: Place,
@@ -48,6 +54,15 @@ pub(super) struct Heading {
     pub state_in: Option<Lsn>,
     /// Before compression.
     pub state_bytes: usize,
+}
+
+/// Where the blocks are that a state names.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Blocks<'a> {
+    /// The ends of the earlier bookmarks that carry some.
+    pub carriers: Vec<Lsn>,
+    #[serde(borrow)]
+    pub carried: Vec<&'a Bytes>,
 }
 
 /// What is known of a job. It borrows the job to write it, and owns the one that it has read.
@@ -103,6 +118,13 @@ impl Heading {
 
     pub fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(&(RELEASE, self)).expect("a heading is plain data")
+    }
+}
+
+impl Blocks<'_> {
+    /// Splits a bookmark that has a state of its own into its blocks and that state.
+    pub fn read(bookmark: &[u8]) -> Option<(Blocks<'_>, &[u8])> {
+        postcard::take_from_bytes(Heading::read(bookmark)?.1).ok()
     }
 }
 
@@ -187,11 +209,16 @@ impl Bookmarker {
         {
             transaction.begin_spool(&mut translator.log);
         }
-        let more_bytes = if self.cap.presses(job.start, end) { translator.budget.share_bytes } else { 0 };
-        let bytes_max = (USUAL_STATE_BYTES_MAX + more_bytes).min(STATE_BYTES_MAX);
-        self.round_bytes += write(xid, job, place, bytes_max, translator) as u64;
+        let is_pressed = self.cap.presses(job.start, end);
+        let state_bytes_max = if is_pressed { bytes_max(translator) } else { USUAL_STATE_BYTES_MAX };
+        self.round_bytes += write(xid, job, place, state_bytes_max, translator) as u64;
         job.marks.thin_out(self.cap.mark_spacing_bytes());
     }
+}
+
+/// The most that a bookmark may hold.
+fn bytes_max(translator: &Translator) -> usize {
+    (USUAL_STATE_BYTES_MAX + translator.budget.share_bytes).min(STATE_BYTES_MAX)
 }
 
 fn can_be_resumed(xid: SourceXid, open: &Open, Translator { streams, log, .. }: &Translator) -> bool {
@@ -202,27 +229,44 @@ fn can_be_resumed(xid: SourceXid, open: &Open, Translator { streams, log, .. }: 
 
 /// Adds a bookmark for a job that has just been resumed, and whose state has changed since it was read.
 pub(super) fn rewrite(xid: SourceXid, open: &mut Open, place: Place, translator: &mut Translator) {
-    write(xid, open, place, STATE_BYTES_MAX, translator);
+    write(xid, open, place, bytes_max(translator), translator);
 }
 
-/// Adds the job's bookmark to its spool, if it can have one. Returns what that has cost, in bytes.
-fn write(xid: SourceXid, open: &mut Open, place: Place, bytes_max: usize, translator: &mut Translator) -> usize {
+/// Adds the job's bookmark to its spool, if it can have one. Returns what that has cost in bytes, without its blocks.
+fn write(xid: SourceXid, open: &mut Open, place: Place, state_bytes_max: usize, translator: &mut Translator) -> usize {
     assert!(open.is_between_rows(), "a bookmark has no rows as the WAL has them");
-    let Some(state) = state_of(xid, open, translator) else { return 0 };
-    let mut buffer = vec![0; bytes_max];
-    let Ok(bytes) = postcard::to_slice(&state, &mut buffer).map(|it| it.len()) else {
-        return bytes_max / UNWRITTEN_DIVISOR;
-    };
-    let (digest, read_through) = (xxh3_128(&buffer[..bytes]), place.read_through);
-    // A state names the position of each savepoint that survives. So no cut has voided one that is still the same.
+    let Some(transaction) = translator.streams.get_mut(&xid) else { return 0 };
+    transaction.spill_placed(&translator.budget);
+    open.ledger.spill(&translator.budget);
+    transaction.cut_from.take().into_iter().for_each(|from| open.marks.cut(from));
+    let Some(Ok(state)) = state_of(xid, open, translator).map(|state| postcard::to_stdvec(&state)) else { return 0 };
+    let (digest, bytes, read_through) = (Some(xxh3_128(&state)), state.len(), place.read_through);
     if let Some(earlier) = open.marks.written.filter(|earlier| earlier.digest == digest) {
         let heading = Heading { place, state_in: Some(earlier.end), state_bytes: bytes };
         return add(xid, open, &heading, Vec::new(), translator) + bytes / UNWRITTEN_DIVISOR;
     }
-    let packed = lz4_flex::block::compress(&{ buffer }[..bytes]);
-    let cost = add(xid, open, &Heading { place, state_in: None, state_bytes: bytes }, packed, translator);
-    open.marks.written = Some(WrittenState { digest, bytes, read_through, end: translator.log.position() });
-    cost
+
+    let transaction = translator.streams.get_mut(&xid).expect("it has a state");
+    let named = Vec::from_iter(open.blocks().chain(transaction.blocks()).map(|block| block.clone()));
+    let unsaved = open.marks.blocks.take_unsaved(named.iter());
+    let block_bytes: usize = unsaved.iter().map(|block| block.bytes).sum();
+    let fits = bytes <= state_bytes_max && bytes + block_bytes <= bytes_max(translator);
+    let Some(mut body) = fits.then(|| encode_blocks(open.marks.blocks.ends(), &unsaved)).flatten() else {
+        return bytes / UNWRITTEN_DIVISOR;
+    };
+    body.append(&mut lz4_flex::block::compress(&{ state }));
+    let cost = add(xid, open, &Heading { place, state_in: None, state_bytes: bytes }, body, translator);
+    let end = translator.log.position();
+    open.marks.written = Some(WrittenState { digest, bytes, read_through, end });
+    open.marks.blocks.add(end, &unsaved);
+    cost - block_bytes
+}
+
+/// `None` if a block cannot be read back.
+fn encode_blocks(carriers: Vec<Lsn>, blocks: &[Block]) -> Option<Vec<u8>> {
+    let contents: Vec<_> = blocks.iter().map(|block| block.to_bytes().ok()).collect::<Option<_>>()?;
+    let carried = contents.iter().map(|bytes| Bytes::new(bytes)).collect();
+    Some(postcard::to_stdvec(&Blocks { carriers, carried }).expect("blocks are plain data"))
 }
 
 fn state_of<'a>(

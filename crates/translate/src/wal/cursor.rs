@@ -186,16 +186,17 @@ impl Cursor {
     }
 
     /// Drops the transactions that have ended for this snapshot. None of them may have a new commit.
-    pub fn pass_over(&mut self, snapshot: SourceSnapshot, translator: &mut Translator) {
+    pub fn pass_over(&mut self, snapshot: SourceSnapshot, translator: &mut Translator) -> Result<()> {
         let ended = self.open.iter().map(|(xid, _)| xid).filter(|&xid| translator.has_ended_by(&snapshot, xid));
         let may_be_strays = self.may_have_open(&snapshot, translator);
         for xid in Vec::from_iter(ended) {
             match may_be_strays {
-                true => self.open.pass_over(xid, translator),
+                true => self.open.pass_over(xid, translator)?,
                 false => self.open.discard(xid, translator),
             }
         }
         self.past = Some(snapshot);
+        Ok(())
     }
 
     /// Whether any transaction of its scope may have been open for a primary's snapshot.
@@ -282,7 +283,13 @@ impl Cursor {
                 return Ok(Stop::Room);
             }
             if self.open.has_due() {
-                let ready = self.open.stream(translator, |xid, open, to| stream(xid, open, &mut self.readers, to))?;
+                let ready = self.open.stream(translator, |xid, open, to| {
+                    // A resumed job has a bookmark, which a later session would go on from.
+                    if matches!(self.scope, Scope::Through(_)) && open.resumed_at == Lsn::ZERO {
+                        to.races.note_lagging(xid);
+                    }
+                    stream(xid, open, &mut self.readers, to)
+                })?;
                 if let Some((xid, bookmarker)) = ready.zip(self.bookmarker.as_mut()) {
                     // A wide row may have filled the frame, and the bookmark may hold another.
                     match translator.log.is_frame_full() {
@@ -460,7 +467,7 @@ impl Cursor {
                 if ending.database.is_none_or(|database| database == self.database)
                     && let Some(unread) = outrunning::unread_writes(ending.xid, &listed, &self.open, &translator.log)?
                 {
-                    self.open.give_up_tables(ending.xid, unread, record.start);
+                    self.open.give_up_tables(ending.xid, unread, record.start)?;
                 }
                 let may_predate_slot = translator.may_predate_slot(ending.xid);
                 let mut strays = self.open.take_strays(&listed, translator)?;

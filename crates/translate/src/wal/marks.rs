@@ -2,6 +2,7 @@
 
 use freshet_types::Lsn;
 
+use super::saved_blocks::SavedBlocks;
 use crate::pgoutput::SourceXid;
 
 /// The bookmarks that no rollback has voided, oldest first.
@@ -10,6 +11,7 @@ pub(super) struct Marks {
     marks: Vec<Mark>,
     /// The last state that went into a bookmark, void or not.
     pub written: Option<WrittenState>,
+    pub blocks: SavedBlocks,
 }
 
 #[derive(Clone, Copy)]
@@ -24,7 +26,8 @@ pub(super) struct Mark {
 
 #[derive(Clone, Copy)]
 pub(super) struct WrittenState {
-    pub digest: u128,
+    /// `None` once a cut has voided it.
+    pub digest: Option<u128>,
     pub bytes: usize,
     /// As in its bookmark's [`Mark`].
     pub read_through: Lsn,
@@ -48,6 +51,12 @@ impl Marks {
     /// Forgets those from which no session can go on, since the WAL is kept only from here.
     pub fn forget_before(&mut self, kept_from: Lsn) {
         self.marks.drain(..self.marks.partition_point(|mark| mark.read_through < kept_from));
+    }
+
+    /// Keeps later bookmarks from naming one that ends beyond here, since the spool has been cut.
+    pub fn cut(&mut self, from: Lsn) {
+        self.blocks.cut(from);
+        self.written.iter_mut().filter(|state| state.end > from).for_each(|state| state.digest = None);
     }
 
     /// Forgets those that a rollback may have voided, and returns whether there were any.

@@ -182,15 +182,18 @@ fn list(xid: SourceXid, job: &Open, log: &mut Sequencer) -> bool {
     if listed(log).is_none_or(|jobs| jobs.len() >= OUTRUN_MAX && !jobs.contains_key(&xid)) {
         return false;
     }
+    let written = job.written_files();
     let Lineage { outrun_jobs, outrun_writes, .. } = log.lineage_mut().expect("it has the list");
     let earlier = outrun_writes.remove(&xid);
     let latest_xid = later(earlier.as_ref().map(|it| it.latest_xid), job.latest_subxid.unwrap_or(xid));
     // Format 10 listed a transaction without its files.
     let mut files =
         if outrun_jobs.contains_key(&xid) { earlier.and_then(|it| it.files) } else { Some(BTreeSet::new()) };
+    // Files that cannot be read back may be any.
+    files.take_if(|_| written.is_err());
     if let Some(listed) = &mut files {
         let count = listed.len();
-        listed.extend(job.written_files());
+        listed.extend(written.into_iter().flatten());
         let others = || outrun_writes.values().flat_map(|it| &it.files).map(BTreeSet::len).sum::<usize>();
         files.take_if(|files| files.len() > count && files.len() + others() > FILES_LISTED_MAX);
     }

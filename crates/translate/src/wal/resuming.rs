@@ -14,12 +14,14 @@
 use std::collections::BTreeMap;
 
 use freshet_types::{Bookmark, Lsn, Progress, Restart, Xid};
+use rustc_hash::FxHashMap;
 use tracing::info;
 
-use super::bookmark::{self, Heading, Place, State};
+use super::bookmark::{self, Blocks, Heading, Place, State};
 use super::open::Open;
 use super::outrunning;
 use crate::pgoutput::SourceXid;
+use crate::pile::Block;
 use crate::snapshot::precedes;
 use crate::spill::{Spill, Spilled};
 use crate::transaction::Fate;
@@ -31,11 +33,19 @@ const BATCH_BYTES_MAX: usize = 4 << 20;
 /// The jobs that the epoch has kept. They are taken up a few at a time, so that any number fit in any budget.
 pub struct ResumingJobs {
     unread: std::vec::IntoIter<Bookmark>,
-    states: BTreeMap<Xid, Spilled>,
+    states: BTreeMap<Xid, SavedJob>,
     /// Those that have been read, and whose savepoints the source must be asked about.
     batch: Vec<ReadJob>,
     resumed: Vec<ResumedJob>,
     server_start: String,
+}
+
+/// What a job's bookmarks have of it, [put away](ResumingJobs::put_away) until a session takes it up.
+pub struct SavedJob {
+    /// Compressed.
+    state: Spilled,
+    /// The blocks of each bookmark that carries some, after its end, oldest first.
+    carriers: Vec<(Lsn, Vec<Block>)>,
 }
 
 struct ReadJob {
@@ -64,25 +74,33 @@ pub(super) struct ResumedJob {
 }
 
 impl ResumingJobs {
-    /// Leaves a bookmark only its heading, and returns its job's state. That may be in an earlier
-    /// bookmark of the spool, which `find` gives by its end. `None` if no job can go on from it.
+    /// Leaves a bookmark only its heading, and returns the rest of its job. Parts of that may be in earlier
+    /// bookmarks of the spool, which `find` gives by their ends. `None` if no job can go on from it.
     pub fn put_away<E>(
         bookmark: &mut Bookmark,
-        find: impl FnOnce(Lsn) -> Result<Option<Bookmark>, E>,
+        mut find: impl FnMut(Lsn) -> Result<Option<Bookmark>, E>,
         spill: &Spill,
-    ) -> Result<Option<Spilled>, E> {
-        let bytes = std::mem::take(&mut bookmark.state);
-        let Some((heading, packed)) = Heading::read(&bytes) else { return Ok(None) };
+    ) -> Result<Option<SavedJob>, E> {
+        let mut bytes = std::mem::take(&mut bookmark.state);
+        let Some((heading, _)) = Heading::read(&bytes) else { return Ok(None) };
         bookmark.state = heading.to_bytes();
-        let packed = match heading.state_in {
-            None => Some(packed.to_vec()),
-            Some(end) => find(end)?.and_then(|earlier| Some(Heading::read(&earlier.state)?.1.to_vec())),
-        };
-        Ok(packed.map(|packed| spill.put(packed)))
+        let mut find = |end| Ok(find(end)?.map(|earlier| earlier.state).unwrap_or_default());
+        if let Some(end) = heading.state_in {
+            bytes = find(end)?;
+        }
+        let put = |it: &Blocks| Vec::from_iter(it.carried.iter().map(|bytes| Block::of_bytes(bytes.to_vec(), spill)));
+        let Some((own, packed)) = Blocks::read(&bytes) else { return Ok(None) };
+        let mut carriers = Vec::new();
+        for &end in &own.carriers {
+            let Some(blocks) = Blocks::read(&find(end)?).map(|(blocks, _)| put(&blocks)) else { return Ok(None) };
+            carriers.push((end, blocks));
+        }
+        carriers.push((heading.state_in.unwrap_or(bookmark.end), put(&own)));
+        Ok(Some(SavedJob { state: spill.put(packed.to_vec()), carriers }))
     }
 
     /// The `states` have been [put away](ResumingJobs::put_away). `server_start` is that of the server which this session reads.
-    pub fn new(bookmarks: Vec<Bookmark>, states: BTreeMap<Xid, Spilled>, server_start: String) -> ResumingJobs {
+    pub fn new(bookmarks: Vec<Bookmark>, states: BTreeMap<Xid, SavedJob>, server_start: String) -> ResumingJobs {
         ResumingJobs { unread: bookmarks.into_iter(), states, batch: Vec::new(), resumed: Vec::new(), server_start }
     }
 
@@ -98,12 +116,17 @@ impl ResumingJobs {
         while bytes <= budget.share_bytes.min(BATCH_BYTES_MAX)
             && let Some(bookmark) = self.unread.next()
         {
-            let packed = self.states.remove(&bookmark.xid).map(|state| state.read()).transpose()?;
-            match self.read(&bookmark, packed, log) {
-                Ok(mut job) => {
+            let saved = self.states.remove(&bookmark.xid);
+            let saved = saved.map(|job| job.state.read().map(|packed| (packed, job.carriers))).transpose()?;
+            match self.read(
+                &bookmark,
+                saved.and_then(|(packed, carriers)| assemble(&bookmark, &packed, &carriers)),
+                log,
+            ) {
+                Ok(job) => {
+                    let (transaction, writer) = (&job.state.transaction, job.state.transaction.writer());
                     bytes += bookmark.state.len() + job.heading.state_bytes;
-                    // This also has them all counted, and so parked.
-                    writers.extend(job.state.transaction.all_subtransactions()?.first());
+                    writers.extend((writer != transaction.id).then_some(writer));
                     self.batch.push(job);
                 }
                 Err(why) => {
@@ -124,12 +147,12 @@ impl ResumingJobs {
     }
 
     /// Fails with the reason why the job cannot go on.
-    fn read(&self, bookmark: &Bookmark, packed: Option<Vec<u8>>, log: &Sequencer) -> Result<ReadJob, &'static str> {
+    fn read(&self, bookmark: &Bookmark, state: Option<State>, log: &Sequencer) -> Result<ReadJob, &'static str> {
         let (heading, _) = Heading::read(&bookmark.state).ok_or("another release has left its bookmark")?;
         if heading.place.server_start != self.server_start {
             return Err("the source has restarted");
         }
-        let state = packed.and_then(|packed| State::read(&heading, &packed)).ok_or("its bookmark is not whole here")?;
+        let state = state.ok_or("its bookmark is not whole here")?;
         let is_outrun = outrunning::start_of_outrun(state.transaction.id, log).is_some();
         if is_outrun && heading.place.read_through < log.source_position().needed_from() {
             return Err("the slot has passed the last of its bookmarks that this decoder has");
@@ -146,7 +169,7 @@ impl ResumingJobs {
         aborted.sort_unstable();
         for ReadJob { heading, state, end } in self.batch.drain(..) {
             let State { mut open, mut transaction, checksum, inserted_keys, .. } = state;
-            let Translator { log, races, streams, budget, .. } = translator;
+            let Translator { log, races, streams, .. } = translator;
             let (xid, spool) = (transaction.id, transaction.only_spool().expect("it had a bookmark"));
             races.restore(xid, spool, inserted_keys);
             let before = log.position();
@@ -157,7 +180,6 @@ impl ResumingJobs {
             }
             transaction.fate = Fate::Unasked;
             streams.insert(xid, transaction);
-            open.subxids.put_away(&budget.spill)?;
             // Only a bookmark of this term will count for the next.
             let heading = Heading { state_in: heading.state_in.or(Some(end)), ..heading };
             if is_bookmark_kept {
@@ -186,6 +208,17 @@ impl ResumingJobs {
             server_start,
         }
     }
+}
+
+/// Reads a job's state, and gives it the blocks that it names. `None` if any is missing.
+fn assemble(bookmark: &Bookmark, packed: &[u8], carriers: &[(Lsn, Vec<Block>)]) -> Option<State> {
+    let mut state = State::read(&Heading::read(&bookmark.state)?.0, packed)?;
+    let carried = FxHashMap::from_iter(carriers.iter().flat_map(|(_, blocks)| blocks).map(|it| (it.digest, it)));
+    for block in state.open.blocks().chain(state.transaction.blocks()) {
+        block.fill(carried.get(&block.digest)?);
+    }
+    carriers.iter().for_each(|(end, blocks)| state.open.marks.blocks.add(*end, blocks));
+    Some(state)
 }
 
 impl Resumed {

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_translate::{ResumingJobs, Spill, Spilled};
+use freshet_translate::{ResumingJobs, SavedJob, Spill};
 use freshet_types::balance::{self, Entry};
 use freshet_types::change::positioned;
 use freshet_types::partial::PartialRow;
@@ -116,7 +116,7 @@ impl Replica {
     }
 
     /// Each open job's last bookmark and its state, as a decoder finds them in its own spools.
-    pub fn bookmarks(&self) -> (Vec<Bookmark>, BTreeMap<Xid, Spilled>) {
+    pub fn bookmarks(&self) -> (Vec<Bookmark>, BTreeMap<Xid, SavedJob>) {
         let (mut bookmarks, mut states) = (Vec::new(), BTreeMap::new());
         for (&xid, spool) in &self.spools {
             let read = |(_, end, state): &(Lsn, Lsn, Bytes)| Bookmark { xid, end: *end, state: state.to_vec() };

@@ -22,8 +22,15 @@ use super::recording::{Recording, Scene};
 use super::replica::{FIRST_POSITION, Replica};
 
 /// Each row makes a run and each record a frame. A job gets a bookmark at every chance, and is soon old.
-const TINY: Sizes =
-    Sizes { run_bytes: 1, frame_bytes: 1, recent_wal_bytes: 600, round_wal_bytes: 1, round_factor: 0, ..Sizes::USUAL };
+const TINY: Sizes = Sizes {
+    run_bytes: 1,
+    frame_bytes: 1,
+    recent_wal_bytes: 600,
+    round_wal_bytes: 1,
+    round_factor: 0,
+    unspilled_entries: 0,
+    ..Sizes::USUAL
+};
 /// So that some rows are still buffered at their commit, and some transactions stay small.
 const SMALL: Sizes = Sizes { run_bytes: 320, ..TINY };
 /// For stories of some megabytes. Columns are never put away, since the whole process counts those.
