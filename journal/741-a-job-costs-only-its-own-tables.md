@@ -40,17 +40,15 @@ Files are listed and not tables, since the job's locks keep them their tables' u
 |---|---|
 | A flag for a job that has changed | One forgotten assignment would resume an old state |
 | **A digest of the state** | Chosen. An equal state is not written again, and the bookmark names the one that has it. Each round still encodes every job |
-| Only the savepoints that are new | Not built. It is what 300 busy jobs of 5,000 savepoints need, under a small cap |
+| Only the savepoints that are new | Built in [801](801-bookmarks-carry-only-what-is-new.md). It is what 300 busy jobs of 5,000 savepoints need, under a small cap |
 | Placing a wide last row before the bookmark | Rejected. An update that moves a key can be overtaken, and only inserted keys are watched |
 
 ## Left
 
 - A job that cannot resume is still streamed to its end, though its rows will be dropped.
 - A job that has altered a table which it writes, or has written one that is being copied, still has no bookmark. After a fault it is read again, or its tables are copied.
-- A delete that overtakes a `COPY` drops every job's spool, and not only the inserter's.
 - Small commits still wait for what a resumed job wrote during the outage.
 - While the second cursor reads, the slot goes no further than where the first began.
-- The counts that a resumed job keeps for its savepoints stay in memory, at some ten bytes each.
 - More than 4,096 old transactions at once still hold the slot.
 
 ## Measured

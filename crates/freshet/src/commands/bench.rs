@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use freshet_bench::BenchArgs;
 use freshet_bench::application::{ApplicationArgs, run_application};
+use freshet_bench::open_jobs::{OpenJobsArgs, run_open_jobs};
 use freshet_bench::queries::{QueriesArgs, run_queries};
 
 const EXAMPLES: &str = "\
@@ -27,6 +28,13 @@ A sample of the answers is compared with the source's, and a wrong one is an err
 Examples:
   freshet bench queries --primary postgres://app@127.0.0.1/test --replica postgres://app@standby/test,127.0.0.1:7401";
 
+const OPEN_JOBS_EXAMPLES: &str = "\
+It prints the lag of small commits before the first fault and after each. A refused read or a wrong row is exit status 1.
+
+Examples:
+  freshet bench open-jobs --primary postgres://app@127.0.0.1/test --replica 127.0.0.1:7401 \\
+    --fault 'systemctl restart freshet@decoder'";
+
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, args_conflicts_with_subcommands = true)]
 pub struct Args {
@@ -45,6 +53,9 @@ enum Load {
     /// Compares replicas or standbys on the short queries that Django, Rails and GitLab send
     #[command(after_help = QUERIES_EXAMPLES)]
     Queries(QueriesArgs),
+    /// Keeps hundreds of jobs with savepoints open on PostgreSQL, beside a purge and a queue
+    #[command(after_help = OPEN_JOBS_EXAMPLES)]
+    OpenJobs(OpenJobsArgs),
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -52,6 +63,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let args = match load {
         Load::Application(args) => args,
+        Load::OpenJobs(args) => {
+            let summary = runtime.block_on(run_open_jobs(&args, &|doing| eprintln!("{doing}")))?;
+            println!("{summary}");
+            return Ok(if summary.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        }
         Load::Queries(args) => {
             return runtime.block_on(run_queries(&args, &|line| println!("{line}"))).map(|()| ExitCode::SUCCESS);
         }

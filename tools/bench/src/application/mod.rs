@@ -7,7 +7,7 @@
 //! which revisions a replica may show. In the end every table is compared with the source's.
 
 mod args;
-mod compare;
+pub(crate) mod compare;
 mod heartbeat;
 mod jobs;
 mod ledger;

@@ -7,6 +7,7 @@ mod following;
 mod going_on;
 mod loads;
 mod long_values;
+mod many_jobs;
 mod new_files;
 mod no_identity;
 mod opaque;

@@ -19,7 +19,7 @@ mod slices;
 
 use rand::prelude::*;
 use recording::Recording;
-use search::{Coverage, restart_everywhere, restart_everywhere_under_a_cap};
+use search::{Coverage, restart_everywhere, restart_everywhere_under_a_cap, restart_everywhere_without_snapshots};
 
 use crate::harness::Postgres;
 
@@ -80,6 +80,26 @@ async fn jobs_with_savepoints_beside_small_commits() {
     )
     .await;
     assert!(coverage.resumed > 0 && coverage.with_backlog > 0 && coverage.following > 0);
+}
+
+/// A session that took one for overtaken would end, and the replay allows no such end.
+#[tokio::test]
+async fn deletes_do_not_overtake_committed_inserts_that_the_second_cursor_is_reading() {
+    let story = format!(
+        "a: BEGIN; INSERT INTO placed VALUES (10)
+         c: BEGIN; CALL load('keyed', 10); COPY keyed (id) FROM PROGRAM 'seq 20 23'
+         {pause}
+         c: COMMIT
+         b: BEGIN; INSERT INTO placed VALUES (11)
+         {FILLER}
+         {replacements}
+         a: COMMIT
+         b: COMMIT",
+        pause = ["a: INSERT INTO placed VALUES (12)"; 5].join("\n"),
+        replacements = ["c: DELETE FROM keyed WHERE id = 10; INSERT INTO keyed VALUES (10)"; 4].join("\n"),
+    );
+    let coverage = restart_everywhere_without_snapshots(&Recording::of(&mut source().await, TABLES, &story).await);
+    assert!(coverage.with_backlog > 0);
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ pub const FOLLOWING: Manner = Manner {
     checkpoints: None,
     is_held_back: false,
     buffers_rows: true,
+    lacks_snapshots: false,
     cap_bytes: u64::MAX,
     slicing: None,
 };
@@ -73,6 +74,11 @@ pub fn restart_everywhere(recording: &Recording) -> Coverage {
 /// The same behind a slot that may hold little. No session may ask for a fresh copy.
 pub fn restart_everywhere_under_a_cap(recording: &Recording) -> Coverage {
     search(recording, &CAPPED_MANNERS)
+}
+
+/// The same where the second cursor must read every old transaction to its end.
+pub fn restart_everywhere_without_snapshots(recording: &Recording) -> Coverage {
+    search(recording, &[Manner { lacks_snapshots: true, buffers_rows: false, ..MANNERS[3] }])
 }
 
 fn search(recording: &Recording, manners: &[Manner]) -> Coverage {

@@ -55,6 +55,8 @@ pub struct Manner {
     /// The source position stands still until a commit needs it to move, as behind a slow standby.
     pub is_held_back: bool,
     pub buffers_rows: bool,
+    /// No snapshot tells the second cursor which transactions have ended, as behind a standby.
+    pub lacks_snapshots: bool,
     /// The most WAL that the slot may hold.
     pub cap_bytes: u64,
     /// If there is none, the WAL comes in one message for each scene.
@@ -222,7 +224,7 @@ impl<'a> Session<'a> {
             reader.restore(feeder, &mut translator);
         }
         learn_catalog(&mut translator, &mut poller, scene, manner.is_held_back);
-        if reader.has_backlog() {
+        if reader.has_backlog() && !manner.lacks_snapshots {
             reader.narrow_backlog(scene.activity.snapshot.clone(), scene.end);
         }
         let [live_sent, backlog_sent] = [reader.live_from(), backlog_start.unwrap_or_default()].map(Pages::page_of);
