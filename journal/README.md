@@ -310,6 +310,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [722](722-standbys-that-the-url-does-not-name.md) Standbys that the URL does not name
 - [723](723-counts-in-the-background.md) Counts in the background
 - [741](741-a-job-costs-only-its-own-tables.md) An open job costs no slot, and at most a copy of its own tables
+- [800](800-a-change-costs-the-same-beside-any-number-of-jobs.md) A change costs the same beside any number of open jobs
+- [801](801-bookmarks-carry-only-what-is-new.md) Bookmarks carry only what is new
 - [810](810-signs-of-life.md) Signs of life
 
 ## Security

@@ -925,6 +925,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A job that truncated a table often overran a replica's memory](job-that-truncates-often-overruns-the-replica.md)
 - Fixed: [A job, and every commit after it, waits behind the copy of another table](job-waits-behind-another-tables-copy.md)
 - Fixed: [A job that updates one row many times is held whole in a replica's memory](job-with-a-hot-row-exceeds-replica-memory.md)
+- Fixed: [Jobs that wrote many tables took the decoder over its budget](jobs-that-write-many-tables-overrun-the-decoder.md)
 - **Open:** [A join that gives rows of 100 kB can take the smallest replica just over its budget](join-of-long-rows-can-pass-the-least-budget.md)
 - Fixed: [A join gathered thousands of long rows if they followed short ones](joins-gather-long-rows-that-follow-short-ones.md)
 - Fixed: [A label that was renamed back cost a copy](label-renamed-back-costs-a-copy.md)
@@ -967,6 +968,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Prepared calls kept their functions outside the budget](prepared-calls-keep-their-functions-outside-the-budget.md)
 - Fixed: [Prepared `SELECT *` statements overran the budget](prepared-select-star-overruns-the-budget.md)
 - Fixed: [A primary goes far over `--memory` with a few ordinary sessions](primary-memory-outside-the-budget.md)
+- Fixed: [A purge beside many open jobs held up all commits](purge-beside-open-jobs-holds-up-commits.md)
 - Fixed: [Quoting a text again and again took memory without bound](quoting-again-and-again-has-no-bound.md)
 - Fixed: [`RAISE` built its message outside the budget](raise-builds-its-message-outside-the-budget.md)
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](ranges-of-a-copy-overrun-a-thin-link.md)
@@ -982,6 +984,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](replica-that-catches-up-with-wide-rows-exceeds-memory.md)
 - Fixed: [Reports after many jobs with random keys can take a replica over its least budget](reports-over-many-jobs-can-pass-the-least-budget.md)
 - Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](reports-that-lengthen-rows-exceed-memory.md)
+- Fixed: [Behind a standby, a restart beside open transactions reconnected without end](restart-behind-a-standby-reconnects-without-end.md)
 - Fixed: [A restart dropped the jobs whose bookmarks exceeded one share of the budget](restart-drops-bookmarks-beyond-one-share.md)
 - Fixed: [With text in a key, commits after a restart of the source wait until all its collations and time zones have been read](restart-waits-for-all-collations-and-zones.md)
 - Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](retained-spools-exceed-decoder-memory.md)
@@ -989,6 +992,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row stayed too large after its long column was dropped](row-stays-too-large-after-its-column-is-dropped.md)
 - **Open:** [A lock on a table that is a column's type holds up all commits](row-type-makes-commits-wait-for-a-lock.md)
 - Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](rows-computed-in-whole-batches-exceed-memory.md)
+- Fixed: [Rows under an outer savepoint held up all commits](rows-under-an-outer-savepoint-hold-up-commits.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](set-tablespace-after-a-load-costs-a-copy.md)
 - Fixed: [A short query was planned as a report if its table's count ended meanwhile](short-query-becomes-a-report-as-a-count-ends.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
