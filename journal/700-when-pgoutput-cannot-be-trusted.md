@@ -25,7 +25,7 @@ Four things narrow that, each with its proof:
   That alone was too weak: a job that fills another's new column and sets it `NOT NULL` leaves only its own id there. So its rows must also have every column.
 - A file that `TRUNCATE` made is unknown to a stale catalog, and fails the sender loudly. Only one that was swapped in from another table is misread in silence.
 
-That is not narrow enough. If every job overlaps the next, and a migration of a table that they write, [the table starves](bugs/table-starves-beside-overlapping-jobs-and-migrations.md).
+That is not narrow enough. If every job overlaps the next, and a migration of a table that they write, the table would starve, and so the decoder then [asks for whole transactions](821-whole-transactions-for-a-starving-table.md).
 
 ## A sender that begins in the middle of a migration
 
@@ -63,18 +63,6 @@ At first that doubt was only in memory, and a model-run test lost the rows by en
 The random run `upheaval::senders` has a job with a failing savepoint open nearly all the time, and a migration in one of seven transactions. In four minutes on each of five releases it had 12,165 commits, 171 faults and no wrong answer.
 It had 1,278 copies of one table. A rollback asked for 463, and 38 senders were replaced. `d86555c7` gave a wrong answer in three of its five short runs.
 
-## No net yet
+## The net, and what the rules miss
 
-More cases of this kind may exist. Comparing a migrated table's digest with the source's would bound their harm, but cannot be built from the count. The decoder corrects a count for the commits that its snapshot has seen,
-and cannot correct a digest, since it lacks the old rows. So replicas would have to sum the table at the one position that matches the snapshot, as for `verify`, and the source would send all its rows after each migration.
-
-## What is not covered
-
-These are known by reading, and none has been reproduced.
-
-- Behind a standby, an orphaned savepoint's parent can show without its rows, until the oldest open transaction has ended.
-- A primary key that gives way to a bare index as the identity, which is dropped concurrently beside a purge, and then becomes the identity again, all between two readings.
-- A migration that commits between the making of a slot and the first reading of the catalog, beside a job that begins in those same milliseconds and later rolls back a savepoint.
-- A column with a table's row type that comes and goes while the decoder is down.
-- A file that pg_repack swaps in beside such a job, if the job itself alters that table before the next reading.
-- A type that only a published but excluded table holds, if a sender begins within its migration and a chosen table takes the type up later.
+More cases of this kind may exist. So each migrated table is [compared with the source](820-comparing-migrated-tables.md), and that entry lists the gaps in these rules that are known.

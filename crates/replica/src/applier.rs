@@ -22,6 +22,7 @@ use freshet_log::Next;
 use freshet_store::{DeferredCommit, Lasting, Store};
 use freshet_stream::Stream;
 use freshet_types::balance::{self, Entry};
+use freshet_types::comparison::Step;
 use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::showing::Showing;
@@ -29,6 +30,7 @@ use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition
 use tokio::time::Instant;
 use tracing::info;
 
+use crate::comparing::Comparer;
 use crate::counting;
 use crate::halted_tables::HaltingTables;
 use crate::held_place::HeldPlace;
@@ -60,6 +62,7 @@ pub(crate) async fn apply(
         held_place: HeldPlace::in_store(&node.env, node.directory.store(&current)),
         held_at: held_at(&node),
         halting: HaltingTables::default(),
+        comparer: Comparer::default(),
         shown_lasting: None,
         is_disowning: false,
         replay_end,
@@ -129,6 +132,7 @@ struct Applier {
     held_place: HeldPlace,
     held_at: Option<Lsn>,
     halting: HaltingTables,
+    comparer: Comparer,
     /// Of what readers last saw, while tables are halting. Within a stretch they may stay there for long.
     shown_lasting: Option<Lasting>,
     /// The whole store has just been kept, and this frame gives up all its tables.
@@ -173,11 +177,21 @@ impl Applier {
             match located.record {
                 Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located).await?,
                 Record::Term { id, .. } => {
+                    self.comparer.cancel();
                     self.store.begin_term(Term { start, id })?;
                     self.abort_ruled_out(&located).await?;
                 }
                 Record::Commit { changes, .. } if let Some(entries) = balance::entries_in(&changes)? => {
                     self.take_entries(&entries, end).await?;
+                }
+                Record::Commit { changes, .. } if let Some(step) = Step::of(&changes)? => {
+                    self.end = end;
+                    if step == Step::Mark {
+                        self.publish().await?;
+                        self.comparer.mark(self.store.snapshot());
+                    } else {
+                        self.comparer.end(&self.node, self.stream.database(), step, start);
+                    }
                 }
                 Record::Commit { changes, .. } => {
                     self.store.balances().add_commit(end, &changes)?;

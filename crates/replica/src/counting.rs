@@ -95,6 +95,5 @@ async fn report_wrong_tables(node: &Node, database: DatabaseId, store: &Store) -
 
 /// Passes word of tables that do not add up, here or further down, to the upstream that is being followed.
 pub(crate) async fn report(node: &Node, database: DatabaseId, tables: Vec<TableId>, hops: u8) -> Result<(), Broken> {
-    let upstream = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
-    peer::report_miscounts(&node.env, &upstream, database, tables, hops).await
+    peer::report_miscounts(&node.env, &node.followed_upstream(), database, tables, hops).await
 }

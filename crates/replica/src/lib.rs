@@ -15,6 +15,7 @@
 mod applier;
 mod backlog_limit;
 mod collations;
+mod comparing;
 mod counting;
 mod directory;
 mod halted_tables;

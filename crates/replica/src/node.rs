@@ -155,6 +155,11 @@ pub(crate) struct Activity {
 }
 
 impl Node {
+    /// The upstream that is being followed, or else the first.
+    pub fn followed_upstream(&self) -> String {
+        self.activity.lock().upstream.clone().unwrap_or_else(|| self.options.upstreams[0].clone())
+    }
+
     pub fn new(env: &Env, options: ReplicaOptions, address: String) -> Node {
         let route_id = RouteId(env.random.next_u64());
         Node {

@@ -16,7 +16,7 @@ use freshet_types::{DatabaseId, Lsn, decoder_catalog};
 use tokio::time::Instant;
 
 use crate::node::Node;
-use crate::{counting, source_history, upstreams};
+use crate::{comparing, counting, source_history, upstreams};
 
 /// How long after copying a base backup it still keeps a follower waiting for one.
 const CATCHING_UP_MAX: Duration = Duration::from_secs(60);
@@ -62,6 +62,10 @@ impl Service for Node {
             }
             Request::Miscounts { tables, hops } => {
                 counting::report(self, stream.database(), tables, hops).await?;
+                link.sender.send(&Message::Ping).await
+            }
+            Request::Compared { verdict, hops } => {
+                comparing::report(self, stream.database(), verdict, hops).await?;
                 link.sender.send(&Message::Ping).await
             }
             Request::Verify => {

@@ -144,7 +144,8 @@ pub fn add_row(
     Ok(())
 }
 
-fn sum(view: &dyn View, table: &Table, Sum { start, end, rows_max, .. }: Sum) -> SqlResult<Summed> {
+/// Sums a range of the table, or as much of it as `rows_max` allows.
+pub fn sum(view: &dyn View, table: &Table, Sum { start, end, rows_max, .. }: Sum) -> SqlResult<Summed> {
     if view.is_being_copied(table.id)? {
         view.check_available(table)?;
     }

@@ -27,6 +27,8 @@ pub struct Migrations {
     pub(crate) row_type_until: Lsn,
     /// Oldest first.
     pub(crate) unlocked: Vec<Unlocked>,
+    #[serde(default)]
+    pub(crate) uncompared: Option<Uncompared>,
 }
 
 /// The latest change of one kind, and the latest that another transaction has made.
@@ -48,6 +50,19 @@ pub(crate) struct Unlocked {
     pub types: Option<BTreeSet<Oid>>,
     /// The transactions that were open across it had ended by here.
     pub ended_by: Option<Lsn>,
+}
+
+/// What a table stores while it has migrations after which it has not been [compared](crate::polling::comparisons).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Uncompared {
+    /// Each transaction that was open across the first of them has a lower id.
+    pub first_open_before: u64,
+    /// The same for the last. Under endless migrations those never have all ended.
+    pub open_before: u64,
+    /// A verdict from this position on covers them all.
+    pub covered_from: Option<Lsn>,
+    /// They have only given it other files, which a `TRUNCATE` in the stream explains.
+    pub is_of_file_alone: bool,
 }
 
 /// The source's logical sender, as far as that tells what it may have cached wrongly.
@@ -113,7 +128,8 @@ impl Migrations {
         covered.for_each(|it| _ = it.ended_by.get_or_insert(by));
     }
 
-    fn until(&self) -> Lsn {
+    /// The place of the latest, of whatever kind.
+    pub(crate) fn until(&self) -> Lsn {
         self.route.until.max(self.columns.until).max(self.types_until)
     }
 }
@@ -169,7 +185,7 @@ impl JobHistory {
         self.locked.truncate(self.locked.partition_point(|&(at, _)| at <= height));
     }
 
-    pub fn has_kept_locked(&self, table: Oid) -> bool {
-        self.locked.iter().any(|&(_, oid)| oid == table)
+    pub fn kept_locked(&self) -> BTreeSet<Oid> {
+        self.locked.iter().map(|&(_, oid)| oid).collect()
     }
 }

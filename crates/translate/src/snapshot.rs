@@ -44,6 +44,14 @@ pub enum CopySnapshot {
 }
 
 impl CopySnapshot {
+    /// All earlier transactions had ended.
+    pub(crate) fn oldest(&self) -> SourceXid {
+        match *self {
+            CopySnapshot::OnPrimary(ref it) => it.running.iter().copied().fold(it.next, u64::min) as SourceXid,
+            CopySnapshot::OnStandby { oldest, .. } => oldest,
+        }
+    }
+
     /// `None` if that cannot be told. The transaction's commit record starts somewhere in this part of the source's WAL.
     pub fn sees(&self, xid: SourceXid, commit_start: RangeInclusive<Lsn>) -> Option<bool> {
         let (before, after, oldest, next) = match *self {

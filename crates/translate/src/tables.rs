@@ -19,6 +19,7 @@
 //! are waited for. Held rows commit apart from the rest of their transaction, so a copy does not end while there are any.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::Arc;
 
 use freshet_types::mirror::Mirror;
@@ -36,6 +37,8 @@ use super::clustering::{self, Rewriter, Sign};
 use super::copies::{Counts, Filling, Lack, RangedCopy};
 use super::migrations::LogicalSender;
 use super::pgoutput::{Oid, SourceXid};
+use super::polling::comparisons::{self, Comparisons};
+use super::polling::starving::Starving;
 use super::schema::{ColumnNumber, FileId, MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::Sequencer;
 use super::snapshot::CopySnapshot;
@@ -51,6 +54,8 @@ pub struct Tables {
     /// Those that have one snapshot.
     copies: FxHashMap<Oid, TableCopy>,
     pub counts: Counts,
+    pub comparisons: Comparisons,
+    pub starving: Starving,
     /// With `pgoutput`, the one that this session reads.
     pub sender: LogicalSender,
     /// False if no table [awaits a new one](Tables::awaits_sender).
@@ -97,6 +102,8 @@ impl Default for Tables {
         Tables {
             copies,
             counts: Counts::default(),
+            comparisons: Comparisons::default(),
+            starving: Starving::default(),
             sender: LogicalSender::default(),
             may_await_sender: false,
             recounts: FxHashMap::default(),
@@ -282,7 +289,7 @@ impl Tables {
         let table = table_mut(log, oid);
         (table.id, table.rows, table.missing) = (new_rows.id, Rows::Current, missing);
         table.copy_awaits_all_writers = false;
-        self.has_news |= std::mem::take(&mut table.tries_among_all) > 0;
+        self.has_news |= take(&mut table.tries_among_all) > 0;
         Ok(())
     }
 
@@ -419,7 +426,7 @@ impl Tables {
                 self.rewrites.remove(&oid);
                 // Its readers must forget the labels that it had.
                 table.version += 1;
-                if std::mem::take(&mut table.awaits_truncation)
+                if take(&mut table.awaits_truncation)
                     && (table.rows == Rows::Current || table.filling.is_some())
                 {
                     self.recopy(log, oid, Sign::Other.reason().into());
@@ -550,7 +557,7 @@ impl Tables {
 
     /// Whether a table may have come to await a copy since the last call.
     pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
+        take(&mut self.has_news)
     }
 
     /// If the table is being copied under one snapshot, the number of a reading of the catalog that came after that.
@@ -599,6 +606,19 @@ impl Tables {
         id
     }
 
+    /// With `pgoutput` a copy has waited only for the writers of the moment when the table gave up its rows. Later ones may
+    /// have written under names that its labels have had since.
+    fn renew_for_copy(&mut self, log: &mut Sequencer, oid: Oid) -> TableId {
+        let table = table_mut(log, oid);
+        let memory = (take(&mut table.former_labels), take(&mut table.written_parts));
+        let id = self.renew(log, oid);
+        let table = table_mut(log, oid);
+        if table.schema.storage.is_none() {
+            (table.former_labels, table.written_parts) = memory;
+        }
+        id
+    }
+
     /// Whether the table's copy could begin now.
     pub fn awaits_copy(&self, log: &Sequencer, table: &Replicated) -> bool {
         let oid = table.schema.oid;
@@ -640,7 +660,8 @@ impl Tables {
             }
             return None;
         }
-        let id = self.renew(log, oid);
+        let id = self.renew_for_copy(log, oid);
+        comparisons::note_copy(log, oid, snapshot.oldest());
         let Replicated { schema, transition, filling, .. } = table_mut(log, oid);
         *filling = Some(Filling::AtOneSnapshot);
         transition.iter_mut().for_each(|transition| transition.from = Some(schema.clone()));
@@ -670,7 +691,7 @@ impl Tables {
     pub fn begin_ranges(&mut self, log: &mut Sequencer, oid: Oid) {
         self.coming_copies.remove(&oid);
         self.published_from_birth.remove(&oid);
-        self.renew(log, oid);
+        self.renew_for_copy(log, oid);
         self.unwritten.insert(oid);
         let table = table_mut(log, oid);
         // Each row must be compared with the expressions of such columns, even if it is streamed.
@@ -705,6 +726,10 @@ impl Tables {
         self.counts.end(oid);
         self.unwritten.remove(&oid);
         self.unfit_for_ranges.remove(&oid);
+        self.starving.note_whole(oid);
+        if let Some(measure) = log.catalog().tables[&oid].ranged_copy().filter(|it| !it.is_recount()).and_then(RangedCopy::measure) {
+            comparisons::note_copy(log, oid, measure.oldest_xid as SourceXid);
+        }
         let (passed, table) = (log.source_position().passed, table_mut(log, oid));
         let is_recount = table.is_being_recounted();
         assert!(table.filling.take().is_some(), "only a copy that is under way is finished");
@@ -715,7 +740,7 @@ impl Tables {
             self.recounts.remove(&oid);
             return info!("the source has counted table {}", table.schema.name());
         }
-        if std::mem::take(&mut table.tries_among_all) == 0 {
+        if take(&mut table.tries_among_all) == 0 {
             info!("table {} has been copied", table.schema.name());
         }
         if let Some(all) = &mut log.catalog_mut().copy_of_all {

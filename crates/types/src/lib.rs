@@ -10,6 +10,7 @@ pub mod cell;
 pub mod change;
 pub mod choices;
 pub mod columnar;
+pub mod comparison;
 pub mod copy;
 mod crc;
 pub mod database;

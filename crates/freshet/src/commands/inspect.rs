@@ -193,6 +193,7 @@ fn describe_change(change @ Change { op, table, key, row }: Change) -> anyhow::R
     let is_catalog = table == TableId::CATALOG;
     Ok(match op {
         _ if freshet_types::balance::has_entries(&change) => "The balances of tables".into(),
+        _ if freshet_types::comparison::Step::is_in(&change) => "A step of a comparison with the source".into(),
         _ if table == SourcePosition::TABLE && key != SourcePosition::KEY => "The decoder's catalog".into(),
         Op::Update if table == SourcePosition::TABLE => {
             let at = SourcePosition::from_row(row).context("a source position does not decode")?.passed;

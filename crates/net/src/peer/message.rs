@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_types::comparison::Verdict;
 use freshet_types::{DatabaseId, Frame, History, Lsn, Table, TableId, Tip, Xid};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,11 @@ pub enum Request {
     /// active decoder of PostgreSQL, and answers [`Message::Ping`].
     Miscounts {
         tables: Vec<TableId>,
+        hops: u8,
+    },
+    /// How a replica's table [compares](freshet_types::comparison) with the source. It is passed on in the same way.
+    Compared {
+        verdict: Verdict,
         hops: u8,
     },
 }

@@ -12,6 +12,7 @@ mod stripes;
 use std::time::Duration;
 
 use freshet_env::{Connection, Env};
+use freshet_types::comparison::Verdict;
 use freshet_types::{DatabaseId, Fault, TableId, Tip};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Reach, Refusal, Request, WalReader};
@@ -144,7 +145,28 @@ pub async fn report_miscounts(
     tables: Vec<TableId>,
     hops: u8,
 ) -> Result<(), Broken> {
+    tell_decoder(env, address, database, hops, |hops| Request::Miscounts { tables, hops }).await
+}
+
+/// Sends [`Request::Compared`], which may be passed on `hops` times.
+pub async fn report_verdict(
+    env: &Env,
+    address: &str,
+    database: DatabaseId,
+    verdict: Verdict,
+    hops: u8,
+) -> Result<(), Broken> {
+    tell_decoder(env, address, database, hops, |hops| Request::Compared { verdict, hops }).await
+}
+
+async fn tell_decoder(
+    env: &Env,
+    address: &str,
+    database: DatabaseId,
+    hops: u8,
+    request: impl FnOnce(u8) -> Request,
+) -> Result<(), Broken> {
     let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the upstreams form a loop with no decoder".into()))?;
-    let (mut link, _) = dial(env, address, Some(database), Request::Miscounts { tables, hops }).await?;
+    let (mut link, _) = dial(env, address, Some(database), request(hops)).await?;
     link.receiver.receive(2 * STALE_AFTER).await.map(drop)
 }

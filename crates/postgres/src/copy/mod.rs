@@ -15,6 +15,7 @@ pub(crate) mod planned_code;
 mod reader;
 mod rewrites;
 pub(crate) mod snapshot;
+pub(crate) mod sum;
 pub(crate) mod writers;
 
 use std::collections::VecDeque;

@@ -76,6 +76,13 @@ impl Service for Node {
                 }
                 link.sender.send(&Message::Ping).await
             }
+            Request::Compared { verdict, hops } => {
+                match &followed {
+                    Some(active) => peer::report_verdict(&self.shell.env, active, stream()?.database(), verdict, hops).await?,
+                    None => self.status.note_verdict(verdict),
+                }
+                link.sender.send(&Message::Ping).await
+            }
             Request::Verify | Request::Recopy(_) if let Some(active) = &followed => {
                 Err(Broken::Peer(format!("it stands by; ask the active decoder, at {active}")))
             }

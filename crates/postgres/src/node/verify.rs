@@ -8,18 +8,18 @@
 //! beyond what a replica reads, or it has been rewritten since the snapshot, the answer is not a sum but that table alone, with the state that a copy would give it.
 
 use freshet_net::peer::{Broken, Link, Message};
-use freshet_stream::verify::{add_row, next_message, while_asked};
+use freshet_stream::verify::{next_message, while_asked};
 use freshet_translate::copies::Extent;
-use freshet_translate::schema::{Attribute, KeyHistory, TableSchema};
+use freshet_translate::schema::{Attribute, TableSchema};
 use freshet_translate::{Catalog, Replicated};
-use freshet_types::change::positioned;
-use freshet_types::{Lsn, Table, TableState, Type};
+use freshet_types::{Table, TableState, Type};
 
 use super::Node;
 use super::matched_snapshot::Matched;
 use crate::catalog::schemas_over_any_link;
 use crate::connection::Connection;
-use crate::copy::{Copied, Copier, Failure, Site, Target};
+use crate::copy::sum::schema_to_sum;
+use crate::copy::{Copier, Failure, Site, Target};
 use crate::slot::SlotSnapshot;
 use crate::{Obstacle, Result, Source};
 
@@ -55,32 +55,18 @@ impl Node {
         table: &Table,
     ) -> Result<Message> {
         let with_rows = catalog.tables.values().filter(|it| it.id == table.id && it.schema.can_stream());
-        // A doubted key needs no lookups here: if rows share it, the sums differ.
-        let undoubted = |schema: &TableSchema| TableSchema { key_history: KeyHistory::default(), ..schema.clone() };
         let both = |it: &Replicated| {
-            [Target::planned(it.id, undoubted(&it.schema)), Target::new(it.id, undoubted(&it.schema), Extent::Table)]
+            [Target::planned(it.id, schema_to_sum(it)), Target::new(it.id, schema_to_sum(it), Extent::Table)]
         };
         let targets = with_rows.clone().flat_map(both).collect();
         let share_bytes = self.status.budget.share_bytes;
         let site = Site::new(self.shell.env.clone(), source.clone(), share_bytes, None);
-        let mut copier = Copier::at(&site, snapshot, targets, READERS);
         let skipped = |state| Ok(Message::Tables(vec![Table { state, ..table.clone() }]));
-        let (mut summed, mut scratch) = Default::default();
-        loop {
-            match copier.next().await? {
-                Copied::Measured(..) | Copied::Read { .. } => {}
-                Copied::Rows(run) => positioned(Lsn::ZERO, &run.unpack()?).try_for_each(|change| {
-                    change.and_then(|(_, change)| add_row(&mut summed, table, (change.key, change.row), &mut scratch))
-                })?,
-                Copied::Failed(_, Failure::Unfit(Obstacle { reason, remedy })) => {
-                    return skipped(TableState::SetAside { reason, remedy });
-                }
-                Copied::Failed(_, Failure::Altered(reason) | Failure::Passing(reason)) => {
-                    return skipped(TableState::Copying { reason });
-                }
-                Copied::Done(_) => break,
-            }
-        }
+        let summed = match Copier::at(&site, snapshot, targets, READERS).sum(table).await? {
+            Ok((summed, _)) => summed,
+            Err(Failure::Unfit(Obstacle { reason, remedy })) => return skipped(TableState::SetAside { reason, remedy }),
+            Err(Failure::Altered(reason) | Failure::Passing(reason)) => return skipped(TableState::Copying { reason }),
+        };
         for it in with_rows {
             if !has_same_types(source, &it.schema).await? {
                 return skipped(TableState::Copying { reason: "one of its types is changing".into() });

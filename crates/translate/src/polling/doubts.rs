@@ -14,17 +14,20 @@
 //! | 7 | Streams a savepoint [as a transaction](super::orphans), and never commits it | Its tables are copied, and the decoder asks for whole transactions for a while |
 //!
 //! Invariant: a table has given up its rows before the first commit that may be wrong is appended. None of this costs
-//! a copy without a migration or such a savepoint.
+//! a copy without a migration or such a savepoint. For cases that nobody knows, each migrated table is
+//! [compared](super::comparisons) with the source afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::Lsn;
+use freshet_types::comparison::Verdict;
 
+use super::comparisons;
 use super::readings::Circumstances;
 use crate::clustering::Sign;
 use crate::migrations::{LogicalSender, Migrations, Unlocked};
 use crate::pgoutput::{Oid, SourceXid};
-use crate::schema::{Attribute, MONEY_PART, TableSchema};
+use crate::schema::{Attribute, IndexRow, MONEY_PART, TableSchema};
 use crate::sequencer::Sequencer;
 use crate::tables::{Tables, table_mut};
 use crate::transaction::{TableEvent, Transaction};
@@ -50,6 +53,10 @@ pub(super) struct Migration {
     altered_types: BTreeSet<Oid>,
     is_row_type_held: bool,
     may_have_lacked_identity: bool,
+    /// Another identity may have come and gone between two readings, and left no trace but a write of the table's row.
+    may_have_swapped_identity: bool,
+    /// Its membership, its columns, their types or its key differ in any way, even one that no rule minds.
+    is_reshaped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -105,6 +112,11 @@ pub(super) fn compare(
             None if is_told || attached.contains(&after.oid) => Membership::Begun,
             None => Membership::Untold,
         };
+        let is_reshaped = before.as_ref().is_none_or(|it| {
+            it.memberships != after.memberships
+                || (&it.columns, it.columns_numbered) != (&after.columns, after.columns_numbered)
+                || (&it.key, it.key_oid, it.logs_whole_rows) != (&after.key, after.key_oid, after.logs_whole_rows)
+        });
         let before = before.as_ref().unwrap_or(&after);
         let is_altered =
             |new: &&Attribute| before.column(new.number).is_none_or(|old| old.altered_by != new.altered_by);
@@ -121,6 +133,9 @@ pub(super) fn compare(
             may_have_lacked_identity: has_lost_droppable_identity(before, &after)
                 || identity(before) != identity(&after)
                     && MERGE_NEEDS_NO_IDENTITY.iter().any(|versions| versions.contains(&sender.version)),
+            may_have_swapped_identity: before.altered_by != after.altered_by
+                && (beside.has_been_away || has_lost_index(&after, &before.key_history.other_indexes)),
+            is_reshaped,
         }
     };
     schemas.values().flatten().filter(|it| it.file.is_some() && !it.is_materialized_view).map(migration).collect()
@@ -129,8 +144,13 @@ pub(super) fn compare(
 /// Whether an index has gone that was the table's replica identity, and that no constraint kept from being dropped concurrently.
 fn has_lost_droppable_identity(before: &TableSchema, after: &TableSchema) -> bool {
     let droppable = before.key_history.index.filter(|index| index.oid == before.key_oid && !before.logs_whole_rows);
-    let mut remaining = after.key_history.index.iter().chain(&after.key_history.other_indexes);
-    droppable.is_some_and(|former| remaining.all(|index| index.oid != former.oid))
+    has_lost_index(after, droppable.as_slice())
+}
+
+/// Whether the table lacks any of these indexes, each of which could once have been its key's.
+fn has_lost_index(after: &TableSchema, former: &[IndexRow]) -> bool {
+    let remaining = || after.key_history.index.iter().chain(&after.key_history.other_indexes);
+    former.iter().any(|former| remaining().all(|index| index.oid != former.oid))
 }
 
 /// The tables among these whose parents, or higher ancestors, have been published all the while.
@@ -159,12 +179,15 @@ fn altered_types(before: &TableSchema, after: &TableSchema) -> BTreeSet<Oid> {
     types.filter(|it| matches!(it.kind, Kind::Enum | Kind::Composite)).map(|it| it.name.oid).collect()
 }
 
-/// Has the tables remember their migrations, which began after one place in the source's WAL and had committed by another.
-pub(super) fn note(log: &mut Sequencer, tables: &mut Tables, migrations: Vec<Migration>, began_after: Lsn, until: Lsn) {
+/// Has the tables remember their migrations, which had committed by `until` in the source's WAL.
+pub(super) fn note(log: &mut Sequencer, tables: &mut Tables, migrations: Vec<Migration>, beside: &Circumstances, until: Lsn) {
     // The running sender has yet to come to their commits, and so reads all of them.
-    let heard_from = Some(began_after.max(tables.sender.restart));
+    let heard_from = Some(beside.began_after.max(tables.sender.restart));
     for migration in migrations {
-        let Migration { oid, may_have_lacked_identity, .. } = migration;
+        let Migration { oid, may_have_lacked_identity, may_have_swapped_identity, is_reshaped, .. } = migration;
+        if is_reshaped || migration.rewritten_by.is_some() {
+            comparisons::note_migration(log, oid, beside.open_before, !is_reshaped);
+        }
         let known = log.catalog().tables[&oid].migrations.as_deref().cloned().unwrap_or_default();
         let mut later = known.clone();
         let is_membership_new = migration.add_to(&mut later, &tables.sender, heard_from, until);
@@ -183,6 +206,9 @@ pub(super) fn note(log: &mut Sequencer, tables: &mut Tables, migrations: Vec<Mig
             // Should this count fail too, that is no sign of a broken index.
             table_mut(log, oid).miscounted_key_file = None;
             tables.recount(log, oid, Sign::Identity);
+        } else if may_have_swapped_identity {
+            // The sign is too common to keep readers waiting.
+            table_mut(log, oid).counted_after = None;
         }
         log.put_away_columns();
     }
@@ -236,6 +262,17 @@ impl Tables {
         log.commit_catalog();
     }
 
+    /// Takes what a replica has found by [comparing](comparisons) a table with the source.
+    pub fn take_verdict(&mut self, log: &mut Sequencer, verdict: Verdict) {
+        let Some(oid) = comparisons::take_verdict(log, verdict) else { return };
+        // Whatever the sender has cached wrongly, one that starts from here has not.
+        let passed = log.source_position().passed;
+        let unknown = Unlocked { heard_from: None, until: passed, types: Some(BTreeSet::new()), ended_by: Some(passed) };
+        table_mut(log, oid).migrations.get_or_insert_default().push(unknown, &self.sender);
+        self.begin_again(log, oid, "a replica's rows of it differ from the source's".into());
+        give_up_if_sender_is_stale(log, self, oid);
+    }
+
     /// Whether a sender that started now, where the slot is `confirmed`, would let some table be copied that awaits one.
     pub fn is_new_sender_due(&self, log: &Sequencer, confirmed: Lsn) -> bool {
         let LogicalSender { version, slot_restart, .. } = self.sender;
@@ -262,11 +299,12 @@ fn give_up_if_sender_is_stale(log: &mut Sequencer, tables: &mut Tables, oid: Oid
 }
 
 /// Has each table copied whose rows the sender may have lost in this transaction, which is committing.
-pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing: &Transaction) {
+pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing: &Transaction, commit_start: Lsn) {
     let truncated =
         committing.events().filter_map(|it| if let TableEvent::Truncated(oid, _) = it { Some(*oid) } else { None });
     let truncated = BTreeSet::from_iter(truncated);
     for &oid in &truncated {
+        comparisons::note_truncation(log, oid);
         // A stale catalog takes a file that was swapped in for another table's. One that `TRUNCATE` made fails the sender.
         let known = log.catalog().tables.get(&oid).and_then(|table| table.migrations.as_ref()).map(|it| it.route);
         if let Some(route) = known.map(|route| route.without(committing.id)).filter(|&route| Some(route) != known) {
@@ -275,6 +313,7 @@ pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing:
     }
     let (job, history) = (committing.id, &committing.history);
     let Some(began) = history.began.filter(|&began| began < tables.sender.last_migration) else { return };
+    let kept_locked = history.kept_locked();
     let doubt = |table: &Replicated| {
         let (oid, migrations) = (table.schema.oid, table.migrations.as_ref()?);
         let is_written = committing.written.contains(&oid);
@@ -288,7 +327,7 @@ pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing:
                 && (began < migrations.columns.until_of_others(job) || lacks_a_column())
         };
         let has_lost_migration = || {
-            (has_lost_route || has_lost_columns()) && !history.has_kept_locked(oid)
+            (has_lost_route || has_lost_columns()) && !kept_locked.contains(&oid)
                 || is_written && began < migrations.types_until
         };
         if history.has_rolled_back && has_lost_migration() {
@@ -303,6 +342,12 @@ pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing:
         true => known.values().filter_map(doubt).collect(),
         false => committing.written.iter().filter_map(|oid| doubt(known.get(oid)?)).collect(),
     };
+    if history.has_rolled_back {
+        // One whose copy has yet to begin counts too, since that will meet the next such job.
+        let can_stream = |oid: &Oid| known[oid].schema.can_stream();
+        let oids = Vec::from_iter(doubted.iter().map(|&(oid, _)| oid).filter(can_stream));
+        tables.starving.note_doubts(log.catalog(), &oids, commit_start);
+    }
     for (oid, reason) in doubted {
         if tables.receiving(log, oid, committing).is_some() {
             tables.begin_again(log, oid, reason.into());

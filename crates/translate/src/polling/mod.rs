@@ -2,12 +2,15 @@
 //!
 //! A reading shows what has changed, but neither where nor how. All that must be inferred for
 //! that reason is here: between which commits a change lies ([`readings`]), whether a table's rows
-//! have survived it ([`proof`]), whether the sender has kept up with it ([`doubts`]), and at which commits the catalog is not known at all ([`stretches`]).
+//! have survived it ([`proof`]), whether the sender has kept up with it ([`doubts`], and [`comparisons`] for what those miss),
+//! and at which commits the catalog is not known at all ([`stretches`]).
 
+pub mod comparisons;
 pub mod doubts;
 pub mod orphans;
 pub mod proof;
 pub mod readings;
+pub mod starving;
 pub mod stretches;
 
 use readings::{Circumstances, Moment, Readings, SchemaChange};
@@ -85,7 +88,7 @@ fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
     objects.extend((!is_of_paths_alone).then_some(Object::Unnamed));
     tables.apply(log, CatalogChange { place, objects });
     tables.rewrites.values_mut().for_each(|rewriter| rewriter.narrow(&since.snapshot));
-    doubts::note(log, tables, migrations, circumstances.began_after, until);
+    doubts::note(log, tables, migrations, &circumstances, until);
 }
 
 /// Whether the rows that replicas have of a table, or are being sent by a copy, are right for its next schema.

@@ -69,6 +69,10 @@ pub struct Circumstances {
     pub held_row_types: BTreeSet<Oid>,
     /// Those for which, or for whose ancestor, a listing may have come and gone.
     pub may_be_overridden: BTreeSet<Oid>,
+    /// Each transaction that was open across it has a lower id.
+    pub open_before: u64,
+    /// The reading came so late that whole migrations may have come and gone before it.
+    pub has_been_away: bool,
 }
 
 /// A part of the source's WAL, between two readings, in which the catalog may have been unlike either.
@@ -168,6 +172,8 @@ impl Readings {
                 last.is_of_paths_alone &= change.is_of_paths_alone;
                 let (merged, later) = (&mut last.circumstances, change.circumstances);
                 merged.began_after = merged.began_after.min(later.began_after);
+                merged.open_before = later.open_before;
+                merged.has_been_away |= later.has_been_away;
                 merged.held_row_types.extend(later.held_row_types);
                 merged.may_be_overridden.extend(later.may_be_overridden);
                 if let Some(mut later) = change.overrides {

@@ -495,6 +495,8 @@ impl<'a> CatalogPoller<'a> {
                 began_after: self.births.before_all_ended(&since.snapshot, &xids, is_standby),
                 held_row_types: schemas.keys().copied().filter(|&oid| self.rows.view().is_row_type_held(oid)).collect(),
                 may_be_overridden,
+                open_before: xids.next,
+                has_been_away,
             };
             change = Some(SchemaChange {
                 since,

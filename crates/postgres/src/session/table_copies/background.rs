@@ -44,6 +44,10 @@ struct Count {
 }
 
 impl Background {
+    pub fn is_under_way(&self) -> bool {
+        self.count.is_some()
+    }
+
     pub fn reading(&mut self) -> Option<&mut Reading> {
         self.count.as_mut()?.reading.as_mut()
     }
@@ -115,7 +119,7 @@ impl TableCopies<'_> {
                 debug!("the source has counted {rows} rows of table {} in the background", self.background.last);
                 return self.background.end(translator, Some(rows));
             }
-            None if !is_copying && self.background.rests_until < Some(now) => {}
+            None if !is_copying && !self.comparing.is_under_way() && self.background.rests_until < Some(now) => {}
             _ => return,
         }
         let Background { last, rests_until, ended_at, .. } = &mut self.background;

@@ -10,6 +10,7 @@
 //! be kept. A session that ends loses only the latter.
 
 mod background;
+mod comparing;
 mod pace;
 mod piece;
 mod queue;
@@ -20,6 +21,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use background::Background;
+use comparing::Comparing;
 use freshet_net::status::CopyProgress;
 use freshet_translate::Translator;
 use freshet_translate::copies::Extent;
@@ -57,6 +59,7 @@ pub(super) struct TableCopies<'a> {
     queue: Queue,
     pieces: VecDeque<Piece>,
     background: Background,
+    comparing: Comparing,
     /// Tables whose one snapshot has been kept. Each is whole once no transaction holds rows for it.
     ending: BTreeMap<Oid, Member>,
     /// Since when each table has had only failures.
@@ -83,6 +86,7 @@ impl<'a> TableCopies<'a> {
             queue: Queue::new(),
             pieces,
             background: Background::default(),
+            comparing: Comparing::default(),
             ending,
             troubled,
             idle,
@@ -191,6 +195,7 @@ impl<'a> TableCopies<'a> {
             translator.log.try_to_finish_copy_of_all();
         }
         self.tend_count(translator).await;
+        self.tend_comparison(translator, sql).await?;
         let catalog = translator.log.catalog();
         if catalog.copy_of_all.is_some() {
             if self.pieces.iter().any(|piece| piece.kept_at.is_some() && piece.failure.is_none()) {

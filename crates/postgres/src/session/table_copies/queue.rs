@@ -48,6 +48,9 @@ struct Queued {
 
 /// A table's id and, unless all its changes are being streamed, the version of its schema. If either
 /// changes, it may have missed other writers.
+///
+/// With `pgoutput` the version counts as zero, or a table that is migrated more often than its writers end would wait
+/// for ever. There a change that may hide a writer gives the table a new id.
 #[derive(Clone, Copy, PartialEq)]
 struct Since(TableId, Option<u64>);
 
@@ -60,7 +63,8 @@ enum Wait {
 
 impl Since {
     fn of(table: &Replicated) -> Since {
-        Since(table.id, table.ranged_copy().is_none().then_some(table.version))
+        let version = if table.schema.storage.is_some() { table.version } else { 0 };
+        Since(table.id, table.ranged_copy().is_none().then_some(version))
     }
 }
 
@@ -93,16 +97,20 @@ impl Queue {
         source: &Source,
         is_awaited: IsAwaited<'_>,
     ) -> Result<bool> {
-        let (has_news, Translator { log, tables, .. }) = (translator.tables.take_news(), &*translator);
+        let (has_news, Translator { log, .. }) = (translator.tables.take_news(), &*translator);
         if !has_news && self.next_look.is_none_or(|due| Instant::now() < due) {
             return Ok(false);
         }
         let now = Instant::now();
         if has_news {
             let (mut known, wanted) = (std::mem::take(&mut self.tables), log.unsettled_tables());
-            for table in wanted.filter(|table| table.ranged_copy().is_some() || tables.awaits_copy(log, table)) {
+            for table in wanted {
                 let known = known.remove(&table.schema.oid).filter(|known| known.since == Since::of(table));
-                self.tables.insert(table.schema.oid, known.unwrap_or_else(|| Queued::new(Since::of(table), 0)));
+                if is_wanted(translator, table) {
+                    self.tables.insert(table.schema.oid, known.unwrap_or_else(|| Queued::new(Since::of(table), 0)));
+                } else if let Some(known) = known.filter(|_| table.transition.is_some()) {
+                    self.tables.insert(table.schema.oid, known);
+                }
             }
         }
         self.ask(translator, sql, source, is_awaited).await?;
@@ -160,11 +168,12 @@ impl Queue {
     }
 
     /// The tables of which a piece may be read now, each after its size, in order.
-    pub fn ready(&self, Translator { log, tables, .. }: &Translator) -> Vec<(u64, Oid)> {
+    pub fn ready(&self, translator: &Translator) -> Vec<(u64, Oid)> {
+        let Translator { log, tables, .. } = translator;
         let is_ready = |(oid, queued): &(&Oid, &Queued)| {
             let has_waited = matches!(queued.wait, Wait::Over(_)) || tables.is_published_from_birth(**oid);
-            let is_same = || log.catalog().tables.get(oid).is_some_and(|table| Since::of(table) == queued.since);
-            has_waited && !self.not_before.contains_key(oid) && is_same()
+            let is_same = |table| Since::of(table) == queued.since && is_wanted(translator, table);
+            has_waited && !self.not_before.contains_key(oid) && log.catalog().tables.get(oid).is_some_and(is_same)
         };
         let mut ready = Vec::from_iter(self.tables.iter().filter(is_ready).map(|(&oid, table)| (table.bytes, oid)));
         ready.sort_unstable();
@@ -218,6 +227,10 @@ impl Queue {
         }
         progress
     }
+}
+
+fn is_wanted(Translator { log, tables, .. }: &Translator, table: &Replicated) -> bool {
+    table.ranged_copy().is_some() || tables.awaits_copy(log, table)
 }
 
 /// The pause before the next look at something that has `waited` so long.

@@ -9,6 +9,7 @@ mod between_readings;
 mod budgets;
 mod busy_copies;
 mod check;
+mod compared_tables;
 mod copies;
 mod differential;
 mod drivers;

@@ -6,9 +6,9 @@ use tokio_postgres::Client;
 
 use super::promises::{PGOUTPUT, follow, wait_for_log};
 use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{Postgres, Shows, expect_failure, rows_or_refusal, sql, wait_for};
+use crate::harness::{Postgres, rows_or_refusal, sql, wait_for};
 
-const METERS: &str = "CREATE TABLE meters (id int PRIMARY KEY); INSERT INTO meters SELECT generate_series(1, 100);";
+pub(super) const METERS: &str = "CREATE TABLE meters (id int PRIMARY KEY); INSERT INTO meters SELECT generate_series(1, 100);";
 const EVENTS: &str = "CREATE TABLE events (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
     CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (0) TO (1000);
     INSERT INTO events SELECT g, 'old' FROM generate_series(1, 100) g;";
@@ -16,7 +16,7 @@ const LOAD_EVENTS: &str = "INSERT INTO events SELECT g, 'loaded' FROM generate_s
 const ADDRESSES: &str = "CREATE TYPE address AS (street text, city text);
     CREATE TABLE parcels (id int PRIMARY KEY, ship_to address); INSERT INTO parcels VALUES (1, ('Elm', 'Oslo'));";
 const GIVEN: [&str; 4] = ["--read", "pgoutput", "--publication", "given"];
-const REPLACED: &str = "and is replaced";
+pub(super) const REPLACED: &str = "and is replaced";
 
 async fn follow_all(postgres: Postgres, flags: &[&str]) -> Trio {
     let trio = follow(postgres, flags).await;
@@ -25,7 +25,7 @@ async fn follow_all(postgres: Postgres, flags: &[&str]) -> Trio {
     trio
 }
 
-async fn start(schema: &str, flags: &[&str]) -> Trio {
+pub(super) async fn start(schema: &str, flags: &[&str]) -> Trio {
     follow_all(source_with(schema).await, flags).await
 }
 
@@ -35,14 +35,14 @@ async fn start_release(version: u32, schema: &str, flags: &[&str]) -> Trio {
     follow_all(postgres, flags).await
 }
 
-async fn stop_decoder(trio: &mut Trio) {
+pub(super) async fn stop_decoder(trio: &mut Trio) {
     trio.catch_up(&trio.replica).await;
     trio.decoder.terminate().await;
     trio.wait_on_source("NOT active FROM pg_replication_slots").await;
 }
 
 /// A job whose savepoint has written a row.
-async fn begin_batch(trio: &Trio) -> Client {
+pub(super) async fn begin_batch(trio: &Trio) -> Client {
     trio.begin("SAVEPOINT batch; INSERT INTO orders VALUES (0)").await
 }
 
@@ -285,14 +285,8 @@ async fn on_17_6_rows_are_gone_that_merge_deletes_while_their_table_has_no_ident
     }
 }
 
-#[tokio::test]
-async fn rows_are_gone_that_a_purge_deletes_while_the_index_of_their_identity_is_dropped() {
-    let schema = "CREATE TABLE notes (id int NOT NULL, body text); CREATE UNIQUE INDEX former ON notes (id);
-        CREATE UNIQUE INDEX later ON notes (id); ALTER TABLE notes REPLICA IDENTITY USING INDEX former;
-        ALTER TABLE notes ALTER body SET STORAGE EXTERNAL;
-        INSERT INTO notes SELECT g, repeat('x', 3000) FROM generate_series(1, 20) g";
-    let mut trio = start(schema, &PGOUTPUT).await;
-    stop_decoder(&mut trio).await;
+/// Deletes rows of `notes`, and meanwhile drops the index `former` concurrently.
+pub(super) async fn purge_while_identity_is_dropped(trio: &Trio) {
     let gate = trio.begin("SELECT pg_advisory_xact_lock(1)").await;
     // Reading a long value takes a lock anew, and so the purge hears of the index.
     let purge = "DELETE FROM notes WHERE CASE WHEN id <> 5 OR pg_advisory_xact_lock(1) IS NOT NULL THEN id < 15 AND body LIKE '%x' END";
@@ -306,6 +300,17 @@ async fn rows_are_gone_that_a_purge_deletes_while_the_index_of_their_identity_is
         sql(&gate, "COMMIT").await;
     };
     tokio::join!(trio.run(purge), drop_index, open_gate);
+}
+
+#[tokio::test]
+async fn rows_are_gone_that_a_purge_deletes_while_the_index_of_their_identity_is_dropped() {
+    let schema = "CREATE TABLE notes (id int NOT NULL, body text); CREATE UNIQUE INDEX former ON notes (id);
+        CREATE UNIQUE INDEX later ON notes (id); ALTER TABLE notes REPLICA IDENTITY USING INDEX former;
+        ALTER TABLE notes ALTER body SET STORAGE EXTERNAL;
+        INSERT INTO notes SELECT g, repeat('x', 3000) FROM generate_series(1, 20) g";
+    let mut trio = start(schema, &PGOUTPUT).await;
+    stop_decoder(&mut trio).await;
+    purge_while_identity_is_dropped(&trio).await;
     trio.run("ALTER TABLE notes REPLICA IDENTITY USING INDEX later").await;
     trio.decoder.restart().await;
     trio.assert_returns("notes").await;
@@ -446,26 +451,97 @@ async fn endless_migrations_beside_overlapping_jobs_starve_no_table_and_replace_
     assert_eq!(trio.decoder.log().matches("moods has been copied").count(), 0);
 }
 
-/// Each job writes the table, and overlaps both the next job and a new name for a label of its enum.
-#[tokio::test]
-async fn a_table_answers_beside_overlapping_jobs_that_write_it_and_its_repeated_migrations() {
-    let moods = "CREATE TYPE mood AS ENUM ('m0', 'calm'); CREATE TABLE moods (id int PRIMARY KEY, mood mood)";
-    let trio = start(&format!("{ORDERS} {moods}"), &PGOUTPUT).await;
-    let (mut earlier, mut is_answered) = (None::<Client>, false);
-    for round in 1..=8 {
-        let batch = format!("INSERT INTO moods VALUES ({round}, 'calm'); SAVEPOINT batch; {}", many_orders(1));
-        let job = trio.begin(&batch).await;
+/// Each job writes the table, rolls back a savepoint, and overlaps both the next job and a migration. That goes on until
+/// the table has answered twice, so the source is never quiet. Afterwards jobs must be streamed again.
+async fn assert_answers_beside_jobs(
+    schema: &str,
+    table: &str,
+    write: impl Fn(u32) -> String,
+    migrate: impl Fn(u32) -> String,
+) {
+    let trio = start(&format!("{ORDERS} {schema}"), &PGOUTPUT).await;
+    let (mut earlier, mut round, mut answers) = (None::<Client>, 0, 0);
+    let query = format!("SELECT count(*) FROM {table}");
+    wait_for("the table to answer", async || {
+        round += 1;
+        let job = trio.begin(&format!("{}; SAVEPOINT batch; {}", write(round), many_orders(1))).await;
         trio.catch_up(&trio.replica).await;
-        trio.run(&format!("ALTER TYPE mood RENAME VALUE 'm{}' TO 'm{round}'", round - 1)).await;
+        trio.run(&migrate(round)).await;
         sql(&job, "ROLLBACK TO batch").await;
         if let Some(earlier) = earlier.replace(job) {
             sql(&earlier, "COMMIT").await;
         }
         let reader = trio.catch_up(&trio.replica).await;
         sql(&reader, "SET statement_timeout = '1s'").await;
-        is_answered |= round > 2 && rows_or_refusal(&reader, "SELECT count(*) FROM moods").await.is_ok();
+        if let Some(count) = rows_or_refusal(&reader, &query).await.ok().filter(|_| round > 2) {
+            assert_eq!(count, trio.run(&query).await);
+            answers += 1;
+        }
+        (answers == 2).then_some(())
+    })
+    .await;
+    sql(&earlier.unwrap(), "COMMIT").await;
+    wait_for_log(&trio.decoder, "may stream again").await;
+    trio.assert_returns(table).await;
+    let _job = trio.begin(&many_orders(1)).await;
+    trio.wait_for_staging().await;
+}
+
+#[tokio::test]
+async fn a_table_answers_beside_overlapping_jobs_that_write_it_and_its_repeated_migrations() {
+    let moods = "CREATE TYPE mood AS ENUM ('m0', 'calm'); CREATE TABLE moods (id int PRIMARY KEY, mood mood)";
+    let write = |round| format!("INSERT INTO moods VALUES ({round}, 'calm')");
+    let rename = |round| format!("ALTER TYPE mood RENAME VALUE 'm{}' TO 'm{round}'", round - 1);
+    assert_answers_beside_jobs(moods, "moods", write, rename).await;
+}
+
+#[tokio::test]
+async fn a_table_answers_beside_overlapping_jobs_that_write_each_of_its_new_partitions() {
+    let days = "CREATE TABLE days (day int PRIMARY KEY) PARTITION BY LIST (day);
+        CREATE TABLE day_1 PARTITION OF days FOR VALUES IN (1)";
+    let write = |round| format!("INSERT INTO days VALUES ({round})");
+    let attach = |round: u32| {
+        let day = round + 1;
+        format!("CREATE TABLE day_{day} (day int PRIMARY KEY); ALTER TABLE days ATTACH PARTITION day_{day} FOR VALUES IN ({day})")
+    };
+    assert_answers_beside_jobs(days, "days", write, attach).await;
+}
+
+#[tokio::test]
+async fn one_migration_beside_many_jobs_that_roll_back_savepoints_stops_no_streaming() {
+    let moods = "CREATE TYPE mood AS ENUM ('m0', 'calm'); CREATE TABLE moods (id int PRIMARY KEY, mood mood)";
+    let (trio, mut jobs) = (start(&format!("{ORDERS} {moods}"), &PGOUTPUT).await, Vec::new());
+    for id in 1..=3 {
+        let batch = format!("INSERT INTO moods VALUES ({id}, 'calm'); SAVEPOINT batch; {}", many_orders(id * 20_000));
+        jobs.push(trio.begin(&batch).await);
     }
-    let promise = async { assert!(is_answered, "the table has never answered") };
-    let shows = Shows::SometimesSaying("never answered");
-    expect_failure("table-starves-beside-overlapping-jobs-and-migrations", shows, promise).await;
+    trio.catch_up(&trio.replica).await;
+    trio.run("ALTER TYPE mood RENAME VALUE 'm0' TO 'm1'").await;
+    for job in jobs {
+        trio.catch_up(&trio.replica).await;
+        sql(&job, "ROLLBACK TO batch; COMMIT").await;
+    }
+    trio.assert_returns("moods").await;
+    assert!(!trio.decoder.log().contains("no open transaction"));
+}
+
+/// The stream stands still for each reading that it waits for. A stopped decoder has all these rows in hand at once.
+#[tokio::test]
+async fn a_job_that_makes_and_loads_partitions_costs_no_reading_of_the_catalog_for_each() {
+    const PARTITIONS: usize = 1000;
+    let postgres = Postgres::start_with(&["wal_level=logical", "max_locks_per_transaction=256", "log_statement=all"]).await;
+    let days = "CREATE TABLE days (day int, id int, PRIMARY KEY (day, id)) PARTITION BY LIST (day)";
+    sql(&postgres.connect().await, &format!("{METERS} {days}")).await;
+    let mut trio = follow_all(postgres, &PGOUTPUT).await;
+    stop_decoder(&mut trio).await;
+    let create = |day| format!("CREATE TABLE day_{day} PARTITION OF days FOR VALUES IN ({day});");
+    let load = format!("INSERT INTO days SELECT g / 30, g FROM generate_series(0, {PARTITIONS} * 30 - 1) g");
+    let _job = trio.begin(&format!("{} {load}", String::from_iter((0..PARTITIONS).map(create)))).await;
+    trio.run("INSERT INTO meters VALUES (0)").await;
+    let readings = |trio: &Trio| trio.postgres.log().matches("EXECUTE fingerprint").count();
+    let before = readings(&trio);
+    trio.decoder.restart().await;
+    trio.assert_same("meters").await;
+    let taken = readings(&trio) - before;
+    assert!(taken < PARTITIONS * 3 / 2, "{taken} readings");
 }

@@ -31,7 +31,8 @@ pub(super) async fn start<'a>(mut opening: Opening<'_>, to: &mut Translation<'a>
     status.sender_crashes.admit(run, to.translator.log.source_position().passed)?;
     let from = to.translator.resume_at(confirmed);
     to.translator.tables.meet_sender(&mut to.translator.log, version, restart, from.max(confirmed));
-    let sender = slot.start(from, status.sender_failures.allow_streaming()).await?;
+    let may_stream = status.sender_failures.allow_streaming() && !status.whole_transactions.are_needed();
+    let sender = slot.start(from, may_stream).await?;
     let (reading_catalog, before_mirror) = (Box::pin(poller.run()), Box::pin(async {}));
     let feed = Box::new(PgoutputFeed { parser: Parser::default(), new_sender: NewSender::new() });
     Ok(Started { feed, sender, currency, reading_catalog, before_mirror })
@@ -43,10 +44,11 @@ impl Feed for PgoutputFeed {
         let parsed = messages.iter().map(|bytes| Ok(self.parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
         let mut messages = &parsed[..];
         to.translator.forget_statuses();
+        let fresh = to.mailbox.first_to_come();
         while let [message, rest @ ..] = messages {
             match to.translator.take(message) {
                 Ok(None) => messages = rest,
-                Ok(Some(question)) => answer(question, rest, to).await?,
+                Ok(Some(question)) => answer(question, rest, fresh, to).await?,
                 Err(interruption) => {
                     to.outlet.send(&mut to.translator.log).await?;
                     let is_senders = matches!(interruption, Interruption::ServerBug(_));
@@ -59,20 +61,21 @@ impl Feed for PgoutputFeed {
             }
             to.send_if_full().await?;
         }
-        let Session { source, status, .. } = to.session;
-        match self
-            .new_sender
-            .tend(&mut to.translator, (&mut to.outlet.sql, source), &status.slot, &status.sender_life)
-            .await
-        {
+        let (Session { source, status, .. }, translator) = (to.session, &mut to.translator);
+        for verdict in std::mem::take(&mut *status.verdicts.lock()).into_values() {
+            translator.tables.take_verdict(&mut translator.log, verdict);
+        }
+        let tending = self.new_sender.tend(translator, (&mut to.outlet.sql, source), &status.slot, &status.sender_life);
+        match tending.await.and_then(|()| status.whole_transactions.tend(translator)) {
             Ok(()) => Ok(()),
             Err(interruption) => to.outlet.send(&mut to.translator.log).await.and(Err(interruption)),
         }
     }
 }
 
-/// One round trip also settles the subtransactions of the messages that are still `to_come`.
-async fn answer(question: Question, to_come: &[Message<'_>], to: &mut Translation<'_>) -> Result<()> {
+/// One round trip also settles the subtransactions of the messages that are still `to_come`. Likewise one reading
+/// of the catalog, with the number `fresh`, follows all the messages in hand.
+async fn answer(question: Question, to_come: &[Message<'_>], fresh: u64, to: &mut Translation<'_>) -> Result<()> {
     let Translation { translator, outlet, .. } = to;
     let later_writers =
         to_come.iter().filter_map(|it| if let Message::Change(subxid, ..) = it { *subxid } else { None });
@@ -92,7 +95,6 @@ async fn answer(question: Question, to_come: &[Message<'_>], to: &mut Translatio
         }
         Question::Catalog => to.await_reading().await?,
         Question::Table(oid) => {
-            let fresh = to.mailbox.first_to_come();
             while to.translator.readings.latest.number < fresh {
                 to.await_reading().await?;
             }

@@ -98,13 +98,15 @@ async fn play(decoders: u64) {
     );
     println!("{}, {faults} faults; the longest wait for Freshet was {longest_wait:?}", run.record.borrow());
     let [copies, failures] = ["has been copied", "sender has failed"].map(|line| nodes.count_in_decoders_logs(line));
-    println!("{copies} copies of one table, {failures} failures of the source's sender");
+    let comparisons = nodes.count_in_decoders_logs("matches the source");
+    println!("{copies} copies of one table, {comparisons} comparisons, {failures} failures of the source's sender");
     run.record.borrow().check();
 
     for replica in nodes.replicas() {
         await_every_table(&run, &nodes.trio, replica).await;
         assert_eq!(replica.log().matches("copying a base backup").count(), 1, "a new start would hide a mistake");
         assert!(!replica.log().contains(super::repeated_keys::ALARM), "a sound table did not add up");
+        assert!(!replica.log().contains(super::compared_tables::DIFFERS), "a comparison has found a difference");
     }
     run.record.borrow().check();
     nodes.verify().await;
