@@ -426,9 +426,7 @@ impl Tables {
                 self.rewrites.remove(&oid);
                 // Its readers must forget the labels that it had.
                 table.version += 1;
-                if take(&mut table.awaits_truncation)
-                    && (table.rows == Rows::Current || table.filling.is_some())
-                {
+                if take(&mut table.awaits_truncation) && (table.rows == Rows::Current || table.filling.is_some()) {
                     self.recopy(log, oid, Sign::Other.reason().into());
                     continue;
                 }
@@ -727,7 +725,9 @@ impl Tables {
         self.unwritten.remove(&oid);
         self.unfit_for_ranges.remove(&oid);
         self.starving.note_whole(oid);
-        if let Some(measure) = log.catalog().tables[&oid].ranged_copy().filter(|it| !it.is_recount()).and_then(RangedCopy::measure) {
+        if let Some(measure) =
+            log.catalog().tables[&oid].ranged_copy().filter(|it| !it.is_recount()).and_then(RangedCopy::measure)
+        {
             comparisons::note_copy(log, oid, measure.oldest_xid as SourceXid);
         }
         let (passed, table) = (log.source_position().passed, table_mut(log, oid));

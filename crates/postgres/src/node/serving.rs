@@ -78,7 +78,9 @@ impl Service for Node {
             }
             Request::Compared { verdict, hops } => {
                 match &followed {
-                    Some(active) => peer::report_verdict(&self.shell.env, active, stream()?.database(), verdict, hops).await?,
+                    Some(active) => {
+                        peer::report_verdict(&self.shell.env, active, stream()?.database(), verdict, hops).await?
+                    }
                     None => self.status.note_verdict(verdict),
                 }
                 link.sender.send(&Message::Ping).await

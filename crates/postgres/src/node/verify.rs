@@ -64,7 +64,9 @@ impl Node {
         let skipped = |state| Ok(Message::Tables(vec![Table { state, ..table.clone() }]));
         let summed = match Copier::at(&site, snapshot, targets, READERS).sum(table).await? {
             Ok((summed, _)) => summed,
-            Err(Failure::Unfit(Obstacle { reason, remedy })) => return skipped(TableState::SetAside { reason, remedy }),
+            Err(Failure::Unfit(Obstacle { reason, remedy })) => {
+                return skipped(TableState::SetAside { reason, remedy });
+            }
             Err(Failure::Altered(reason) | Failure::Passing(reason)) => return skipped(TableState::Copying { reason }),
         };
         for it in with_rows {

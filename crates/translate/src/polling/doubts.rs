@@ -180,7 +180,13 @@ fn altered_types(before: &TableSchema, after: &TableSchema) -> BTreeSet<Oid> {
 }
 
 /// Has the tables remember their migrations, which had committed by `until` in the source's WAL.
-pub(super) fn note(log: &mut Sequencer, tables: &mut Tables, migrations: Vec<Migration>, beside: &Circumstances, until: Lsn) {
+pub(super) fn note(
+    log: &mut Sequencer,
+    tables: &mut Tables,
+    migrations: Vec<Migration>,
+    beside: &Circumstances,
+    until: Lsn,
+) {
     // The running sender has yet to come to their commits, and so reads all of them.
     let heard_from = Some(beside.began_after.max(tables.sender.restart));
     for migration in migrations {
@@ -267,7 +273,8 @@ impl Tables {
         let Some(oid) = comparisons::take_verdict(log, verdict) else { return };
         // Whatever the sender has cached wrongly, one that starts from here has not.
         let passed = log.source_position().passed;
-        let unknown = Unlocked { heard_from: None, until: passed, types: Some(BTreeSet::new()), ended_by: Some(passed) };
+        let unknown =
+            Unlocked { heard_from: None, until: passed, types: Some(BTreeSet::new()), ended_by: Some(passed) };
         table_mut(log, oid).migrations.get_or_insert_default().push(unknown, &self.sender);
         self.begin_again(log, oid, "a replica's rows of it differ from the source's".into());
         give_up_if_sender_is_stale(log, self, oid);

@@ -32,7 +32,8 @@ impl Starving {
                 parents.extend(table.schema.children.iter().map(|&(child, _)| (child, parent)));
             }
             // Schemas of different moments can form a cycle.
-            let ancestors = |oid| std::iter::successors(Some(oid), |it| parents.get(it).copied()).take(parents.len() + 1);
+            let ancestors =
+                |oid| std::iter::successors(Some(oid), |it| parents.get(it).copied()).take(parents.len() + 1);
             let root = |oid| ancestors(oid).last().expect("a table is the first of its line");
             let mut lacking_since = FxHashMap::<Oid, Lsn>::default();
             for (&oid, &at) in &self.doubted_at {

@@ -130,7 +130,11 @@ impl TableCopies<'_> {
         Ok(())
     }
 
-    async fn start_comparison(&mut self, Translator { log, tables, .. }: &mut Translator, sql: &mut Connection) -> Result<()> {
+    async fn start_comparison(
+        &mut self,
+        Translator { log, tables, .. }: &mut Translator,
+        sql: &mut Connection,
+    ) -> Result<()> {
         let (now, comparing, known) = (Instant::now(), &mut self.comparing, &log.catalog().tables);
         comparing.rests_until = Some(now + LOOK_PERIOD);
         comparing.scanned.retain(|oid, last| {

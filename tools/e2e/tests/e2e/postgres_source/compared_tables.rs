@@ -39,7 +39,8 @@ async fn values_that_are_lost_beside_a_row_type_that_came_and_went_are_found() {
 /// The files are swapped as pg_repack does it. The job's `GRANT` leaves the catalog as if it had swapped them itself.
 #[tokio::test]
 async fn updates_that_are_lost_beside_a_swap_of_files_are_found() {
-    let prices = "CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices SELECT generate_series(1, 100), 0";
+    let prices =
+        "CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices SELECT generate_series(1, 100), 0";
     let mut trio = start(&format!("{ORDERS} {prices}"), &PGOUTPUT).await;
     stop_decoder(&mut trio).await;
     trio.run("CREATE TABLE packed (LIKE prices INCLUDING ALL); INSERT INTO packed TABLE prices").await;
@@ -71,7 +72,8 @@ async fn a_busy_table_matches_after_its_migrations_and_no_other_is_read() {
     let write = async |id: u32| {
         let writer = trio.postgres.connect().await;
         loop {
-            sql(&writer, &format!("UPDATE notes SET n = n + 1 WHERE id = {id}; INSERT INTO clicks VALUES ({id})")).await;
+            sql(&writer, &format!("UPDATE notes SET n = n + 1 WHERE id = {id}; INSERT INTO clicks VALUES ({id})"))
+                .await;
         }
     };
     tokio::select! {
@@ -103,7 +105,8 @@ async fn a_comparison_waits_for_the_jobs_that_were_open_and_outlasts_a_restart_o
 /// The catalog keeps no trace of the index, and the table's key is what it was.
 #[tokio::test]
 async fn rows_are_gone_that_a_purge_deletes_under_an_identity_that_came_and_went() {
-    let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text); ALTER TABLE notes ALTER body SET STORAGE EXTERNAL;
+    let schema =
+        "CREATE TABLE notes (id int PRIMARY KEY, body text); ALTER TABLE notes ALTER body SET STORAGE EXTERNAL;
         INSERT INTO notes SELECT g, repeat('x', 3000) FROM generate_series(1, 20) g";
     let mut trio = start(schema, &PGOUTPUT).await;
     stop_decoder(&mut trio).await;

@@ -8,7 +8,8 @@ use super::promises::{PGOUTPUT, follow, wait_for_log};
 use super::{ORDERS, Trio, many_orders, source_with};
 use crate::harness::{Postgres, rows_or_refusal, sql, wait_for};
 
-pub(super) const METERS: &str = "CREATE TABLE meters (id int PRIMARY KEY); INSERT INTO meters SELECT generate_series(1, 100);";
+pub(super) const METERS: &str =
+    "CREATE TABLE meters (id int PRIMARY KEY); INSERT INTO meters SELECT generate_series(1, 100);";
 const EVENTS: &str = "CREATE TABLE events (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
     CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (0) TO (1000);
     INSERT INTO events SELECT g, 'old' FROM generate_series(1, 100) g;";
@@ -502,7 +503,9 @@ async fn a_table_answers_beside_overlapping_jobs_that_write_each_of_its_new_part
     let write = |round| format!("INSERT INTO days VALUES ({round})");
     let attach = |round: u32| {
         let day = round + 1;
-        format!("CREATE TABLE day_{day} (day int PRIMARY KEY); ALTER TABLE days ATTACH PARTITION day_{day} FOR VALUES IN ({day})")
+        format!(
+            "CREATE TABLE day_{day} (day int PRIMARY KEY); ALTER TABLE days ATTACH PARTITION day_{day} FOR VALUES IN ({day})"
+        )
     };
     assert_answers_beside_jobs(days, "days", write, attach).await;
 }
@@ -529,7 +532,8 @@ async fn one_migration_beside_many_jobs_that_roll_back_savepoints_stops_no_strea
 #[tokio::test]
 async fn a_job_that_makes_and_loads_partitions_costs_no_reading_of_the_catalog_for_each() {
     const PARTITIONS: usize = 1000;
-    let postgres = Postgres::start_with(&["wal_level=logical", "max_locks_per_transaction=256", "log_statement=all"]).await;
+    let postgres =
+        Postgres::start_with(&["wal_level=logical", "max_locks_per_transaction=256", "log_statement=all"]).await;
     let days = "CREATE TABLE days (day int, id int, PRIMARY KEY (day, id)) PARTITION BY LIST (day)";
     sql(&postgres.connect().await, &format!("{METERS} {days}")).await;
     let mut trio = follow_all(postgres, &PGOUTPUT).await;
