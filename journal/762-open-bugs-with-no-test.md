@@ -19,7 +19,6 @@ a small file system or an old release, and there was no time to make them cheap 
 | A restored voter halts | Four bytes of an old file of the survivor's WAL are bad | The restore copies that file unread |
 | Streaming alone fails a `VACUUM FULL` | Small migrations, updates of long values and `VACUUM FULL`, beside a commit. 26 of 530 failed | A reading of the catalog ends its snapshot unguarded |
 | An upgrade excludes a new partition | With `--exclude`, make a partition and give it an owner between `794afb5a` and this release | Format 9 stored no mark of a name's holder |
-| A replica that starts lacks acknowledged commits, against the sixth guarantee | By reading: a standby in the URL is promoted out of the decoder's reach, the old primary runs on, and a replica starts | A start goes on though a host is silent ([720](720-one-check-for-every-position.md)). It was first written into the guarantee as a limit, which weakened that |
 | A statement starts again for ever | By reading: it reads a table and all of `relacl`, while tables are made every second | It waits for a mirror that is as new as its snapshot |
 | `pg_options_to_table` may call a user's overload | By reading | Its rewrite names `split_part` and `strpos` with no schema |
 | `RETURN QUERY` takes a `timestamp` for a `timestamp(0)` | The source rejects it | The modifier is not compared |

@@ -111,16 +111,25 @@ async fn a_view_that_is_slow_to_print_gives_way_to_a_migration() {
     let joins =
         String::from_iter((0..16).map(|number| format!(" LEFT JOIN measures m{number} ON m{number}.id = o.id")));
     let trio = Trio::start(&format!("{ORDERS} CREATE TABLE measures (id int PRIMARY KEY, {columns})")).await;
-    let is_printing = "EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
-        WHERE relation = 'orders'::regclass AND query ~ '^SET LOCAL statement_timeout')";
-    // The printing may end by itself before it is seen, or before the lock is asked for.
-    wait_for("the printing to be cancelled", async || {
-        trio.run(&format!("CREATE OR REPLACE VIEW report AS SELECT o.id FROM orders o {joins}")).await;
-        in_fair_time(Duration::from_secs(20), trio.wait_on_source(is_printing)).await?;
-        trio.run("BEGIN; LOCK orders; COMMIT").await;
-        trio.postgres.log().contains("canceling statement due to user request").then_some(())
-    })
-    .await;
+    let mut arms = Vec::new();
+    // A view is first printed in a batch, and alone if that takes too long.
+    for timeout in ["SET LOCAL statement_timeout = '1s'", "SET LOCAL statement_timeout = '25s'"] {
+        let is_printing = format!(
+            "EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+             WHERE relation = 'orders'::regclass AND starts_with(query, $${timeout}$$))"
+        );
+        // The printing may end by itself before it is seen, or before the lock is asked for. So each try takes longer.
+        wait_for("the printing to be cancelled", async || {
+            arms.push(format!("SELECT o.id FROM orders o {joins}"));
+            trio.run(&format!("CREATE OR REPLACE VIEW report AS {}", arms.join(" UNION ALL "))).await;
+            in_fair_time(Duration::from_secs(20), trio.wait_on_source(&is_printing)).await?;
+            trio.run("BEGIN; LOCK orders; COMMIT").await;
+            let log = trio.postgres.log();
+            let statement = |after: &str| after.split("STATEMENT:  ").nth(1).is_some_and(|it| it.starts_with(timeout));
+            log.split("canceling statement due to user request").skip(1).any(statement).then_some(())
+        })
+        .await;
+    }
     trio.run("CREATE OR REPLACE VIEW report AS SELECT id FROM orders; INSERT INTO orders VALUES (1)").await;
     trio.assert_returns("report").await;
 }

@@ -142,22 +142,30 @@ async fn a_copy_loses_its_own_tables_excluded_columns_and_keeps_the_rest_through
 
 #[tokio::test]
 async fn a_copy_loses_an_excluded_column_that_has_taken_a_dropped_ones_name() {
-    let mut trio = Trio::start(
-        "CREATE TABLE orders (id int PRIMARY KEY, note text, token text, next_token text);
-         INSERT INTO orders VALUES (1, 'first', 'old', 'hunter')",
-    )
-    .await;
-    set_orders_aside(&trio).await;
-    trio.run("ALTER TABLE orders DROP token; ALTER TABLE orders RENAME next_token TO token").await;
-    // Until the replica hears of that, the first `token` is still to be shown.
-    trio.catch_up(&trio.replica).await;
-    trio.decoder.flags.extend(["--exclude-columns", "orders.token"].map(String::from));
-    trio.decoder.restart().await;
-    let narrowed = wait_for("the copy to be replaced", async || {
-        let copy = sole_copy(&trio.replica).await;
-        String::from_utf8_lossy(&std::fs::read(copy.join("contents")).ok()?).contains("token").then_some(copy)
-    });
-    assert_eq!(salvage(narrowed.await, "TABLE orders").await, ["1|first"]);
+    // The exclusion comes before the rename if the decoder was down. Until that, the first `token` is still to be shown.
+    for (is_decoder_down, last_narrowing) in [(false, "token"), (true, "4}) {1, 2}")] {
+        let mut trio = Trio::start(
+            "CREATE TABLE orders (id int PRIMARY KEY, note text, token text, next_token text);
+             INSERT INTO orders VALUES (1, 'first', 'old', 'hunter')",
+        )
+        .await;
+        set_orders_aside(&trio).await;
+        if is_decoder_down {
+            trio.decoder.kill();
+        }
+        trio.run("ALTER TABLE orders DROP token; ALTER TABLE orders RENAME next_token TO token").await;
+        if !is_decoder_down {
+            trio.catch_up(&trio.replica).await;
+        }
+        trio.decoder.flags.extend(["--exclude-columns", "orders.token"].map(String::from));
+        trio.decoder.restart().await;
+        let narrowed = wait_for("the copy to be replaced", async || {
+            let copy = sole_copy(&trio.replica).await;
+            let contents = std::fs::read(copy.join("contents")).ok()?;
+            String::from_utf8_lossy(&contents).contains(last_narrowing).then_some(copy)
+        });
+        assert_eq!(salvage(narrowed.await, "TABLE orders").await, ["1|first"]);
+    }
 }
 
 #[tokio::test]

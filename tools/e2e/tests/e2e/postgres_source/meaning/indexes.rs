@@ -146,7 +146,9 @@ async fn one_replica_may_skip_indexes_and_add_its_own_and_says_what_it_cannot_ke
 
     let causes = ["the index by_place", "\"town\" does not exist", "no table"];
     let tells = |problems: &[String]| causes.iter().all(|cause| problems.concat().contains(cause));
-    replica.wait_until("tells of its indexes", |status| tells(&status.index_problems)).await;
+    let status = replica.wait_until("tells of its indexes", |status| tells(&status.index_problems)).await;
+    let unsupported = status.index_problems.iter().find(|problem| problem.contains("by_place")).unwrap();
+    assert!(unsupported.contains("point"), "{unsupported}");
 
     let refused = freshet().args(["replica", "--add-index", "CREATE UNIQUE INDEX ON people (city)"]).output();
     assert!(String::from_utf8_lossy(&refused.unwrap().stderr).contains("leave out UNIQUE"));

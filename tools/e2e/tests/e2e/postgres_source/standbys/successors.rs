@@ -113,6 +113,22 @@ async fn nor_if_the_promoted_host_is_cut_off_though_a_replica_can_still_start() 
 }
 
 #[tokio::test]
+async fn a_replica_that_starts_lacks_no_write_of_a_promoted_host_that_is_cut_off() {
+    let (primary, standby) = estranged_servers().await;
+    let to_standby = Link::to(&standby.address).await;
+    let (mut trio, _) = follow_at(&format!("{},{}", primary.address, to_standby.address), primary).await;
+    to_standby.set(State::Cut);
+    standby.promote().await;
+    write_to(&standby).await;
+    trio.replica.restart().await;
+    let reader = trio.replica.connect().await;
+    expect_failure("replica-starts-beside-a-silent-successor", Shows::Saying("lacks that write"), async {
+        assert_eq!(sql(&reader, "SELECT id FROM orders WHERE id = 1").await, ["1"], "the replica lacks that write");
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn nor_if_logins_to_the_new_server_are_slow() {
     let (primary, standby) = estranged_servers().await;
     let address = Link::to(&primary.address).await;
