@@ -364,6 +364,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
 - Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](replica-goes-back-to-the-old-primary.md)
 - Fixed: [With `pgoutput`, a replica showed a commit of whose record the standby had only half](replica-shows-a-commit-of-which-the-standby-has-half.md)
+- **Open:** [A replica that starts may lack the commits of a standby that was promoted out of the decoder's reach](replica-starts-beside-a-silent-successor.md)
 - Fixed: [A replica that waited for room, with no transaction open, heard of no restore](replica-that-waits-for-room-hears-nothing.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](replicas-go-back-when-the-followed-standby-is-down.md)
 - Fixed: [A report is refused if its view reads a table whose every column is excluded](report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
