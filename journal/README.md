@@ -313,6 +313,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [800](800-a-change-costs-the-same-beside-any-number-of-jobs.md) A change costs the same beside any number of open jobs
 - [801](801-bookmarks-carry-only-what-is-new.md) Bookmarks carry only what is new
 - [810](810-signs-of-life.md) Signs of life
+- [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
+- [821](821-whole-transactions-for-a-starving-table.md) Whole transactions for a table that starves
 
 ## Security
 

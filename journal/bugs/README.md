@@ -73,6 +73,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A voter without `--voters` forked its group, on a disk from when it was alone or on an empty one with `--init`](lone-era-disk-forks-the-group.md)
 - Fixed: [A lone voter took a damaged or missing end of its WAL for a torn write](lone-voter-drops-a-damaged-tail.md)
 - Fixed: [A lone voter on an old disk took writes though its decoders were ahead](lone-voter-on-an-old-disk-answers.md)
+- Fixed: [With `pgoutput`, what the sender lost beside a migration that left no trace stayed lost](losses-that-no-rule-sees-stayed-for-good.md)
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](malformed-copy-input-is-loaded.md)
 - Fixed: [With `pgoutput` before 15.15, 16.11 and 17.7, rows that `MERGE` deleted could stay](merge-deletes-rows-that-have-no-identity.md)
 - Fixed: [Behind an address that moved, the decoder stayed with the old primary, and mixed the two servers](moved-address-leaves-decoder-on-old-primary.md)
@@ -847,7 +848,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Some statements ignore `statement_timeout` and `pg_terminate_backend`](statements-that-cannot-be-stopped.md)
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
-- **Open:** [With `pgoutput`, a table may not answer while overlapping jobs roll back savepoints beside its repeated migrations](table-starves-beside-overlapping-jobs-and-migrations.md)
+- Fixed: [With `pgoutput`, a table did not answer while overlapping jobs rolled back savepoints beside its repeated migrations](table-starves-beside-overlapping-jobs-and-migrations.md)
 - Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
 - **Open:** [With `pgoutput`, a table whose writers take turns with `LOCK TABLE` is never published](table-whose-writers-take-turns-is-never-published.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
@@ -922,6 +923,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A resumed job was read from its start if an older one had just ended](job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A job with a savepoint for each long value is not streamed](job-of-savepoints-and-long-values-is-not-streamed.md)
 - Fixed: [A job that the slot had outrun, and that could not resume, cost a copy of all tables](job-that-cannot-resume-costs-a-copy-of-all.md)
+- Fixed: [With `pgoutput`, a job that made and loaded many partitions held up all commits](job-that-makes-many-partitions-holds-up-all-commits.md)
 - Fixed: [A job that truncated a table often overran the primary's memory](job-that-truncates-often-overruns-the-primary.md)
 - Fixed: [A job that truncated a table often overran a replica's memory](job-that-truncates-often-overruns-the-replica.md)
 - Fixed: [A job, and every commit after it, waits behind the copy of another table](job-waits-behind-another-tables-copy.md)
