@@ -88,9 +88,11 @@ impl Binder<'_> {
             // To be grouped by, a quoted literal has become text.
             keys.iter().flat_map(|keys| &keys.named).for_each(|&index| outputs.settle(index));
             if let Some(keys) = keys.as_ref().filter(|keys| keys.sets.len() > 1) {
-                let computed =
-                    keys.keys.iter().map(|key| key.value.expr.clone()).filter(|it| it.try_as_col().is_none());
-                binder.check_spelling(select, order, &Vec::from_iter(computed))?;
+                binder.check_spelling(
+                    select,
+                    order,
+                    &Vec::from_iter(keys.keys.iter().map(|key| key.value.expr.clone())),
+                )?;
             }
             let mut windows = std::mem::take(&mut binder.scope().windows);
             let mut drawn = std::mem::take(&mut binder.scope().drawn_for_windows);

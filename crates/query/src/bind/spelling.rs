@@ -1,6 +1,9 @@
 //! Under several grouping sets, an expression is NULL where a key that is *written* the same is left out. We compare
 //! expressions once they are bound, when `k / 3` and `k / (1 + 2)` have become one. So a query that writes a key in two
 //! ways is refused.
+//!
+//! So is one that may do so by a cast such as `t::timestamp(0)`. PostgreSQL drops that if the column has this precision,
+//! which a replica is not told.
 
 use std::ops::ControlFlow;
 
@@ -20,15 +23,26 @@ impl Binder<'_> {
         let mut spellings = vec![Vec::<String>::new(); keys.len()];
         // A part of a subquery may call a set-returning function, which must not repeat the rows of this query.
         let sets = self.scope().sets.clone();
-        for part in parts {
+        for part in &parts {
             // A part that has an aggregate, or means nothing by itself, is no key.
-            let Ok(value) = self.in_clause(Clause::Rows("GROUP BY"), |binder| binder.expr(&part)) else { continue };
+            let Ok(value) = self.in_clause(Clause::Rows("GROUP BY"), |binder| binder.expr(part)) else { continue };
             // `+k` is bound as `k`, but may be a key of its own.
             if matches!(part, ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, .. }) {
                 return Err(two_spellings());
             }
-            let Some(index) = keys.iter().position(|key| *key == value.expr) else { continue };
-            let new = spelling(part);
+            if let Some(plain) = without_precisions(part)
+                && let Ok(unrounded) = self.in_clause(Clause::Rows("GROUP BY"), |binder| binder.expr(&plain))
+                && unrounded.ty == value.ty
+            {
+                let (is_key, only_wraps) = (keys.contains(&value.expr), rounded(part).is_some());
+                let is_written = || parts.iter().any(|other| spelling(other.clone()) == spelling(plain.clone()));
+                if keys.contains(&unrounded.expr) && (is_key || !only_wraps) || is_key && !only_wraps && is_written() {
+                    return Err(two_spellings());
+                }
+            }
+            let is_same = |key: &Expr| *key == value.expr && key.try_as_col().is_none();
+            let Some(index) = keys.iter().position(is_same) else { continue };
+            let new = spelling(part.clone());
             // One that only wraps another, as a cast to the same type does, is NULL whenever that is.
             if spellings[index].iter().any(|known| !known.contains(&new) && !new.contains(known)) {
                 return Err(two_spellings());
@@ -43,6 +57,28 @@ impl Binder<'_> {
 pub fn two_spellings() -> SqlError {
     SqlError::unsupported("a key of grouping sets that is written in two ways")
         .with_hint("Write it alike everywhere, or give each a name of its own in a subquery.")
+}
+
+/// The operand, if `expr` is a cast to a time or a timestamp of some precision.
+fn rounded(expr: &ast::Expr) -> Option<&ast::Expr> {
+    use ast::DataType::{Time, Timestamp};
+    match expr {
+        ast::Expr::Nested(inner) => rounded(inner),
+        ast::Expr::Cast { expr, data_type: Timestamp(Some(_), _) | Time(Some(_), _), .. } => Some(expr),
+        _ => None,
+    }
+}
+
+/// `expr` without such casts. `None` if it has none.
+fn without_precisions(expr: &ast::Expr) -> Option<ast::Expr> {
+    let mut plain = expr.clone();
+    let _ = walk::visit_expressions_mut(&mut plain, |part| {
+        while let Some(operand) = rounded(part) {
+            *part = operand.clone();
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    (plain != *expr).then_some(plain)
 }
 
 /// Every expression within it, but for names, literals and those that have a subquery.

@@ -5,9 +5,9 @@ use std::mem::take;
 use std::ops::Range;
 use std::{slice, vec};
 
+use freshet_types::SqlResult;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
-use freshet_types::{SqlResult, Table};
 use freshet_value::array::Array;
 
 use super::kept::{JoinKeys, Kept, KeptRow, Row, with_keys};
@@ -22,7 +22,7 @@ use crate::scalar::Expr;
 
 /// One pass over what feeds a loop.
 enum Rows<'a> {
-    Table(Reader<'a>, &'a Table),
+    Table(Reader<'a>),
     Partitions(PartitionRows<'a>),
     Listed(vec::IntoIter<Fields<'a>>),
     Kept(slice::Iter<'a, KeptRow<'a>>),
@@ -85,7 +85,7 @@ impl<'a> Run<'a> {
             if !self.all_hold(&step.conditions)? {
                 continue;
             }
-            if let (Rows::Table(reader, _), true) = (&mut rows, nest.loops.only_counts) {
+            if let (Rows::Table(reader), true) = (&mut rows, nest.loops.only_counts) {
                 self.count_ahead(reader)?;
             }
             if !self.join(nest, inner, visit)? {
@@ -142,7 +142,7 @@ impl<'a> Run<'a> {
                     reader.expected_rows =
                         wanted.saturating_add(if step.conditions.len() > 1 { 4 + wanted / 4 } else { 1 });
                 }
-                return Ok(Rows::Table(reader, &way.table));
+                return Ok(Rows::Table(reader));
             }
             (Feed::Partitions(plan), _) => return PartitionRows::open(plan, self).map(Rows::Partitions),
             (Feed::Queries(arms), Source::Recursion { last_row, distinct, .. }) => {
@@ -210,7 +210,7 @@ impl<'a> Run<'a> {
 
     fn next_row(&mut self, rows: &mut Rows<'a>) -> SqlResult<Option<Row<'a>>> {
         Ok(match rows {
-            Rows::Table(reader, table) => self.next_of(reader)?.map(|row| Row::Encoded(row, table)),
+            Rows::Table(reader) => self.next_of(reader)?.map(|row| Row::Encoded(row, &reader.way.table)),
             Rows::Partitions(rows) => rows.next(self)?.map(Row::OfMember),
             Rows::Listed(rows) => self.pay_for_visit().map(|()| rows.next().map(Row::Decoded))?,
             Rows::Kept(rows) => self.pay_for_visit().map(|()| rows.next().map(|&(_, row)| row))?,

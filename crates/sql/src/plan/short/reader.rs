@@ -27,7 +27,7 @@ const KEY_ESTIMATE_TRUSTED: f64 = 0.05;
 
 /// One pass over the rows that a way finds.
 pub struct Reader<'a> {
-    way: &'a Way,
+    pub way: &'a Way,
     /// The values of the way's outer slots, as they were when it was opened.
     outer_row: &'a [Field<'a>],
     opened: Opened<'a>,

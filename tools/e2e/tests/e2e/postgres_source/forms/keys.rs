@@ -1,6 +1,7 @@
 //! The keys of groups and of windows, in the conditions and expressions above them.
 
 use super::super::Trio;
+use super::super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
 use super::assert_all_right;
 use crate::harness::sql;
 
@@ -52,4 +53,23 @@ async fn a_lookup_of_groups_stays_short_under_a_condition_on_an_aggregate() {
 async fn a_guard_may_compare_with_a_subquery() {
     let queries = ["SELECT bit_or(id) FROM spans GROUP BY n HAVING n > (SELECT 1) AND 10 / (n - 1) > 1"];
     assert_all_right(SPANS, &queries).await;
+}
+
+#[tokio::test]
+async fn a_cast_that_may_be_to_a_keys_own_precision_is_no_second_key() {
+    let table = "CREATE TABLE calls (id int PRIMARY KEY, at timestamp(0), clock time(2), span interval);
+        INSERT INTO calls VALUES (1, '2024-03-01 10:00', '10:00', '1 day')";
+    let doubtful = [
+        "SELECT at::timestamp(0), at FROM calls GROUP BY GROUPING SETS ((at::timestamp(0)), (at)) ORDER BY 1, 2",
+        "SELECT clock::time(2), clock FROM calls GROUP BY ROLLUP (1, 2) ORDER BY 1, 2",
+        "SELECT at::timestamp(0) + span FROM calls GROUP BY GROUPING SETS ((at + span), (at, span)) ORDER BY 1",
+        "SELECT at + span FROM calls GROUP BY GROUPING SETS ((at::timestamp(0) + span), (at, span)) ORDER BY 1",
+    ];
+    let trio = Trio::start(table).await;
+    assert_right_or_refused(&Answers::to_each(&trio, &doubtful).await);
+    let plain = [
+        "SELECT at::timestamp(0), count(*) FROM calls GROUP BY ROLLUP (1) ORDER BY 1",
+        "SELECT at::timestamp(0), count(*) FROM calls GROUP BY ROLLUP (at) ORDER BY 1",
+    ];
+    assert_right(&Answers::to_each(&trio, &plain).await);
 }
