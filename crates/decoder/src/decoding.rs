@@ -11,7 +11,6 @@ use freshet_types::{DatabaseId, Fault, Lsn, Record, RecoveryPoint};
 use tokio::time::Instant;
 use tracing::info;
 
-use crate::sealers::Durability;
 use crate::shell::Shell;
 use crate::sorter::Sorter;
 use crate::voters::Voters;
@@ -137,7 +136,7 @@ impl Decoding<'_> {
                 voters.on_frames(index, last.end);
                 shell.trouble.clear();
             }
-            self.sorter.sort(&frames, Durability::Afterwards).await?;
+            self.sorter.sort(&frames).await?;
             stream.release();
 
             // A slow disk here holds back the primary's large writers, and not its small ones.

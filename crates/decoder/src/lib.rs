@@ -39,7 +39,6 @@ use crate::decoding::Decoding;
 pub use crate::followers::{Followers, Presence};
 pub use crate::opened::OpenedFrame;
 pub use crate::options::DecoderOptions;
-pub use crate::sealers::Durability;
 pub use crate::shell::{Decoder, FrontEnd, Shell, StreamEnd};
 pub use crate::sorter::Sorter;
 use crate::voters::Voters;

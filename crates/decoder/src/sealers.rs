@@ -2,7 +2,8 @@
 //! never waits for a spool's disk unless that transaction is committing. What they write is what
 //! followers read: a change reaches the decoder's disk once.
 //!
-//! One transaction always goes to the same sealer, which keeps its chunks in order.
+//! One transaction always goes to the same sealer, which keeps its chunks in order. A commit queues behind that sealer's
+//! other work, so a sealer leaves syncs to the flushers, unless those cannot keep up.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,16 +17,8 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::reorder_buffer::Evicted;
 
-/// A commit may wait for its spool's sync, so a spool is never left with more than this to sync.
-const UNSYNCED_BYTES_MAX: u64 = 4 << 20;
-
-/// Whether a commit and its spool are synced before it is released.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Durability {
-    Beforehand,
-    /// Enough if the source can give the same records again, at the same positions.
-    Afterwards,
-}
+/// A commit may wait for its spool's sync, so one begins as soon as there is this much to sync. At twice as much, the sealer waits.
+const UNFLUSHED_BYTES: u64 = 4 << 20;
 
 /// The first positions of the chunks that are queued.
 #[derive(Clone, Default)]
@@ -39,6 +32,7 @@ impl Unsealed {
 
 pub(crate) struct Sealers {
     pool: WorkerPool,
+    flushers: Arc<WorkerPool>,
     stream: Stream,
     memory: Arc<Semaphore>,
     memory_bytes: u32,
@@ -49,11 +43,14 @@ pub(crate) struct Sealers {
 
 impl Sealers {
     pub fn start(env: &Env, stream: &Stream, memory_bytes: u64) -> (Sealers, Vec<Task>) {
-        let (pool, workers) = WorkerPool::start(env, "sealer", Priority::Normal);
+        let (pool, mut workers) = WorkerPool::start(env, "sealer", Priority::Normal);
+        let (flushers, flushing) = WorkerPool::start(env, "flusher", Priority::Normal);
+        workers.extend(flushing);
         let memory_bytes = memory_bytes.try_into().unwrap_or(u32::MAX);
         let memory = Arc::new(Semaphore::new(memory_bytes as usize));
         let (has_failed, unsealed) = Default::default();
-        (Sealers { pool, stream: stream.clone(), memory, memory_bytes, has_failed, unsealed }, workers)
+        let (flushers, stream) = (Arc::new(flushers), stream.clone());
+        (Sealers { pool, flushers, stream, memory, memory_bytes, has_failed, unsealed }, workers)
     }
 
     /// Waits only if the queues have used up their memory. Records that are far larger than all of it are written on return, so
@@ -62,12 +59,12 @@ impl Sealers {
         let is_oversized = evicted.memory_bytes > 2 * u64::from(self.memory_bytes);
         let cost = evicted.memory_bytes.min(self.memory_bytes.into()) as u32;
         let permit = self.memory.clone().acquire_many_owned(cost).await.expect("the semaphore is never closed");
-        let (xid, unsealed) = (evicted.xid, self.unsealed.clone());
+        let (xid, unsealed, flushers) = (evicted.xid, self.unsealed.clone(), self.flushers.clone());
         unsealed.0.lock().insert(evicted.first);
         let job = move |stream: &Stream| {
             let _memory = permit;
             if let Some(spool) = stream.spool(xid) {
-                seal(stream, &spool, &evicted.records)?;
+                seal(stream, spool, &evicted.records, &flushers)?;
             }
             unsealed.0.lock().remove(&evicted.first);
             drop(evicted);
@@ -80,23 +77,14 @@ impl Sealers {
         Ok(())
     }
 
-    /// The answer comes once the spool is whole, matches the primary's checksum, and is as durable as it must be.
-    pub async fn finish(
-        &self,
-        xid: Xid,
-        last: Progress,
-        durability: Durability,
-    ) -> Result<oneshot::Receiver<()>, Fault> {
+    /// The answer comes once the spool is whole, and matches the primary's checksum.
+    pub async fn finish(&self, xid: Xid, last: Progress) -> Result<oneshot::Receiver<Arc<Spool>>, Fault> {
         let (done, answer) = oneshot::channel();
         let job = move |stream: &Stream| {
             let spool = stream.spool(xid).filter(|spool| spool.progress() == last);
             let mismatch = || Fault::Inconsistent(format!("the spool of {xid} does not match its commit"));
-            let spool = spool.ok_or_else(mismatch)?;
-            if durability == Durability::Beforehand {
-                stream.sync_spool(&spool)?;
-            }
-            let _ = done.send(());
-            stream.sync_spool(&spool)
+            let _ = done.send(spool.ok_or_else(mismatch)?);
+            Ok(())
         };
         self.submit(xid, job).await.map(|()| answer)
     }
@@ -122,10 +110,16 @@ impl Sealers {
     }
 }
 
-fn seal(stream: &Stream, spool: &Spool, records: &[Located]) -> Result<(), Fault> {
-    stream.append_records(spool, records)?;
-    if spool.unsynced_bytes() > UNSYNCED_BYTES_MAX {
-        stream.sync_spool(spool)?;
+fn seal(stream: &Stream, spool: Arc<Spool>, records: &[Located], flushers: &WorkerPool) -> Result<(), Fault> {
+    let was_due = spool.unflushed_bytes() > UNFLUSHED_BYTES;
+    stream.append_records(&spool, records)?;
+    let unflushed_bytes = spool.unflushed_bytes();
+    if unflushed_bytes > 2 * UNFLUSHED_BYTES {
+        return spool.flush();
+    }
+    if unflushed_bytes > UNFLUSHED_BYTES && !was_due {
+        let stream = stream.clone();
+        flushers.submit(move || spool.flush().unwrap_or_else(|fault| stream.fail(fault)));
     }
     Ok(())
 }

@@ -162,8 +162,14 @@ impl Shell {
 
     /// Offers the stream to followers, until [`Shell::close`].
     pub fn offer(&self, stream: &Stream, resume: Lsn) -> Sorter {
+        self.offer_replayed(stream, resume, || Lsn::MAX)
+    }
+
+    /// As [`Shell::offer`], for a front end whose own recovery reads the commit log. Each checkpoint asks it from where, keeps
+    /// the log from there, and resumes no later.
+    pub fn offer_replayed(&self, stream: &Stream, resume: Lsn, from: impl Fn() -> Lsn + Send + 'static) -> Sorter {
         *self.stream.lock() = Some(stream.clone());
-        Sorter::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone())
+        Sorter::start(&self.env, &self.options, stream.clone(), resume, from, self.buffered_bytes.clone())
     }
 
     /// `None` if the stream fails, the work does, or the node stops. [`Shell::close`] then says why.

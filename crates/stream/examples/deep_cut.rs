@@ -52,7 +52,7 @@ fn main() -> Outcome {
     let fill = |bytes: u64| -> Outcome {
         while spool.stored_bytes() < bytes {
             append(&chunk)?;
-            if spool.unsynced_bytes() > 64 << 20 {
+            if spool.unflushed_bytes() > 64 << 20 {
                 stream.sync_spool(&spool)?;
             }
         }

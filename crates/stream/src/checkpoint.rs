@@ -89,7 +89,7 @@ impl Stream {
                 // The lanes run on between these steps. Yielding lets them do so in a simulation too.
                 let draft = stream.draft(positions());
                 yield_now().await;
-                match stream.save(&stream.sync(&draft)?) {
+                match stream.sync(&draft).and_then(|checkpoint| stream.save(&checkpoint)) {
                     // To open the stream again would end its look ahead, perhaps always short of the abort.
                     Err(fault) if fault.is_full_disk() && stream.0.env.room.check().is_err() => {
                         stream.make_room(draft)?;

@@ -30,6 +30,7 @@ mod traces;
 mod trouble;
 pub mod verify;
 mod vouch;
+mod whole_commits;
 
 pub use checkpoint::RestartPositions;
 pub use feed::{Due, Feed, FeedScope};

@@ -179,6 +179,11 @@ pub(super) fn advance(sent: &Catalog, catalog: &mut Catalog) -> Vec<u8> {
     if bytes.len() <= PACKED_BYTES_MAX { bytes } else { Format::NEW.encode(&()) }
 }
 
+/// Whether a frame has this in the place of a patch that was too large for it.
+pub fn is_left_out(patch: &[u8]) -> bool {
+    patch == Format::NEW.encode(&())
+}
+
 /// What replicas would store after one more patch. `None` if they had better be sent a whole version,
 /// as they must be after a new origin too: a replica that begins there has nothing from before.
 fn stored_with(patch_bytes: usize, sent: &Catalog) -> Option<StoredPatches> {
@@ -358,6 +363,6 @@ mod tests {
     fn a_patch_that_is_too_large_for_a_row_does_not_apply() {
         let empty = Catalog::default();
         let patch = advance(&empty, &mut with_pages(0..1_000_000));
-        assert!((1..100).contains(&patch.len()) && patched(&empty, &patch).is_err());
+        assert!(is_left_out(&patch) && (1..100).contains(&patch.len()) && patched(&empty, &patch).is_err());
     }
 }

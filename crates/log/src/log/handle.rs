@@ -53,6 +53,12 @@ impl State {
         self.segments[0].start
     }
 
+    /// Whether the first of `unsynced` was closed with nothing left to sync.
+    fn is_first_unsynced_clean(&self) -> bool {
+        let second = self.segments.get(self.segments.len() + 1 - self.unsynced.len());
+        second.is_some_and(|second| second.start <= self.synced)
+    }
+
     /// The segment that holds the first frame to end after `lsn`, or will; `None` if it is trimmed.
     pub fn segment_after(&self, lsn: Lsn) -> Option<Segment> {
         let later = self.segments.partition_point(|segment| segment.start <= lsn);
@@ -125,12 +131,12 @@ impl LogHandle {
         if *failed {
             return Err(Fault::disk(dir)(io::Error::other("an earlier sync failed")));
         }
-        let (end, files) = match &*state.lock() {
+        let (end, files, is_first_synced) = match &*state.lock() {
             state if state.synced == state.end => return Ok(state.end),
-            state => (state.end, state.unsynced.clone()),
+            state => (state.end, state.unsynced.clone(), state.is_first_unsynced_clean()),
         };
         *failed = true;
-        files.iter().try_for_each(|file| file.sync())?;
+        files.iter().skip(is_first_synced.into()).try_for_each(|file| file.sync())?;
         if files.len() > 1 {
             env.disk.sync_dir(dir).map_err(Fault::disk(dir))?;
         }

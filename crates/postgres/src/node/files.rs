@@ -8,18 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_decoder::{Durability, OpenedFrame, Shell, Sorter};
+use freshet_decoder::{OpenedFrame, Shell, Sorter};
 use freshet_env::Env;
 use freshet_log::{Next, control};
 use freshet_stream::Stream;
 use freshet_translate::Catalog;
-use freshet_translate::catalog_patch::Note;
+use freshet_translate::catalog_patch::{self, Note};
 use freshet_translate::protections::Protections;
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
 use tokio::time::Instant;
 
 pub(super) use super::saved_catalog::CatalogVersion;
-use super::saved_catalog::SavedCatalog;
+use super::saved_catalog::{Keeper, SavedCatalog, patch_in};
 use crate::session::Shown;
 
 const PROTECTIONS_FILE: &str = "protections";
@@ -35,7 +35,7 @@ struct CopyHold {
 
 pub(super) struct Files {
     env: Env,
-    saved: SavedCatalog,
+    keeper: Arc<Keeper>,
     protections_path: PathBuf,
     /// Those that we have written there.
     protections: Option<Protections>,
@@ -51,7 +51,8 @@ pub(super) struct Files {
 impl Files {
     /// `None` unless an earlier run left a stream that [is usable](Files::is_usable).
     pub fn open(shell: &Shell) -> Result<Option<Files>, Fault> {
-        let Some((stream, _)) = Stream::open(&shell.env, &shell.dir(), shell.stream_options())? else {
+        let Some((stream, saved_through)) = Stream::open_whole(&shell.env, &shell.dir(), shell.stream_options())?
+        else {
             return Ok(None);
         };
         let Some(frame) = last_frame(&stream)? else { return Ok(None) };
@@ -64,9 +65,10 @@ impl Files {
         }
         let source_position = Some(source_position_ending(&frame)?);
         let digest = last_changes(&frame)?.and_then(|changes| Note::of(&changes)?.history_digest);
-        digest.map_or(Ok(()), |digest| saved.check_is(digest))?;
-        let catalog = (Lsn::ZERO, saved.last.1.clone());
-        Ok(Some(Files { catalog, ..Files::assemble(shell, stream, saved, source_position) }))
+        // The formats whose frames have no digest saved each version before its frame.
+        let catalog = saved.replay(&stream, saved_through, digest.unwrap_or(saved.last.1.history_digest))?;
+        let keeper = Keeper::new(saved, saved_through, (stream.received(), catalog.clone()));
+        Ok(Some(Files::assemble(shell, stream, keeper, (Lsn::ZERO, catalog), source_position)))
     }
 
     pub fn create(
@@ -76,19 +78,33 @@ impl Files {
         catalog: CatalogVersion,
     ) -> Result<Files, Fault> {
         let stream = Stream::create(&shell.env, &shell.dir(), shell.stream_options(), database, at)?;
-        let saved = SavedCatalog::create(&shell.env, &shell.dir(), catalog)?;
-        Ok(Files::assemble(shell, stream, saved, None))
+        let saved = SavedCatalog::create(&shell.env, &shell.dir(), catalog.clone())?;
+        let keeper = Keeper::new(saved, at.applied, (at.applied, catalog.1.clone()));
+        Ok(Files::assemble(shell, stream, keeper, catalog, None))
     }
 
-    fn assemble(shell: &Shell, stream: Stream, saved: SavedCatalog, source_position: Option<SourcePosition>) -> Files {
-        let (env, catalog) = (shell.env.clone(), saved.last.clone());
+    fn assemble(
+        shell: &Shell,
+        stream: Stream,
+        keeper: Keeper,
+        catalog: CatalogVersion,
+        source_position: Option<SourcePosition>,
+    ) -> Files {
+        let (env, keeper) = (shell.env.clone(), Arc::new(keeper));
         // A partner may have gone on without the end of this log.
         stream.withhold();
-        let sorter = shell.offer(&stream, stream.received());
+        let sorter = shell.offer_replayed(&stream, stream.received(), {
+            let (keeper, stream) = (keeper.clone(), stream.clone());
+            move || {
+                // On a full disk the commit log keeps the patches, and the checkpoint must go on to make room.
+                keeper.keep_up().or_else(Fault::unless_full_disk).unwrap_or_else(|fault| stream.fail(fault));
+                keeper.saved_through()
+            }
+        });
         let protections_path = shell.options.data.join(PROTECTIONS_FILE);
         let (protections, copy_hold) = (None, None);
         let mut files =
-            Files { env, saved, protections_path, protections, stream, sorter, catalog, source_position, copy_hold };
+            Files { env, keeper, protections_path, protections, stream, sorter, catalog, source_position, copy_hold };
         files.hold_copy(files.catalog.1.finished_copy());
         files
     }
@@ -155,23 +171,28 @@ impl Files {
     }
 
     /// On return the frames are durable. They bring `catalogs` into force, and end with `source_position`.
+    /// `on_written` is given their end once they can be read, which is before the sync.
     pub async fn append(
         &mut self,
         frames: Vec<OpenedFrame>,
         mut catalogs: Vec<CatalogVersion>,
         source_position: SourcePosition,
+        on_written: impl FnOnce(Lsn),
     ) -> Result<(), Fault> {
-        if !catalogs.is_empty() {
-            let (from, in_force) = self.catalog.clone();
-            self.saved.extend((from.max(self.stream.received()), in_force), &catalogs)?;
+        let mut patches = frames.iter().flat_map(|frame| &frame.records).filter_map(patch_in);
+        if !catalogs.is_empty() && patches.any(catalog_patch::is_left_out) {
+            self.keeper.save_beforehand(&catalogs)?;
         }
         let latest = catalogs.last().unwrap_or(&self.catalog).1.clone();
         if self.protections.is_none() || !catalogs.is_empty() && latest.may_protect_otherwise(&self.catalog.1) {
             self.keep_protections(&latest)?;
         }
-        self.sorter.sort_opened(frames, Durability::Beforehand).await?;
+        let committed = self.sorter.sort_opened(frames).await?;
+        on_written(self.stream.received());
+        self.sorter.sync(committed).await?;
         let finished = self.catalog.1.finished_copy();
         self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
+        self.keeper.note_durable((self.stream.received(), self.catalog.1.clone()));
         self.hold_copy(finished);
         self.source_position = Some(source_position);
         Ok(())

@@ -3,23 +3,25 @@
 //!
 //! Invariant: a commit enters our log only once its spool is whole here, and both are synced before we say so. So
 //! wherever the other node is lost, a session can go on from the end of our log.
+//!
+//! The active decoder sends frames before it has synced them, so that both sync at once. We release them only once it says that it has.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use freshet_decoder::OpenedFrame;
 use freshet_env::Priority;
-use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, Request, STALE_AFTER, Sender};
+use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, PartnerRequest, Request, STALE_AFTER, Sender};
 use freshet_stream::Stream;
-use freshet_stream::lanes::{Consumer, Follower, receive_frames};
-use freshet_translate::catalog_patch::{self, Note};
+use freshet_stream::lanes::{Consumer, Follower, receive_frames_and};
 use freshet_types::{Fault, Frame, Lsn, Record, Xid};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use super::Node;
 use super::files::{CatalogVersion, Files, source_position_ending};
+use super::saved_catalog::version_made_by;
 
 /// Nothing is applied here, so there is always room.
 #[derive(Default)]
@@ -56,7 +58,21 @@ impl Node {
         request: Request,
         target: Lsn,
     ) -> Result<(), Broken> {
-        let (env, stream) = (&self.shell.env, files.stream.clone());
+        let (env, stream, began_at) = (&self.shell.env, files.stream.clone(), files.stream.received());
+        let is_sent_unsynced = matches!(request, Request::Partner(PartnerRequest::Follow { .. }));
+        let theirs = AtomicU64::new(if is_sent_unsynced { 0 } else { u64::MAX });
+        // The other node then has our whole log too, so neither can go on without any of it.
+        let release_if_shared = || {
+            if Lsn(theirs.load(Relaxed)) >= stream.received() && stream.received() > began_at {
+                stream.release();
+            }
+        };
+        let hear = |message| {
+            if let Message::Position(synced) = message {
+                theirs.fetch_max(synced.0, Relaxed);
+                release_if_shared();
+            }
+        };
         let (mut link, _) = peer::dial(env, address, Some(stream.database()), request).await?;
         let ((end, mut bulk_ended), from) = (oneshot::channel(), address.to_owned());
         let consumer = Arc::new(Unhindered::default());
@@ -69,7 +85,7 @@ impl Node {
         let storing = async {
             while stream.received() < target {
                 let arrived = async {
-                    let frames = receive_frames(&mut link.receiver, stream.received(), drop).await?;
+                    let frames = receive_frames_and(&mut link.receiver, stream.received(), hear).await?;
                     let contents = Contents::of(&frames, &files.catalog)?;
                     wait_for_spools(&stream, &consumer, &contents.commits).await.map(|()| (frames, contents.catalogs))
                 };
@@ -80,8 +96,7 @@ impl Node {
                 if let Some(last) = frames.last() {
                     let opened = frames.iter().map(OpenedFrame::of).collect::<Result<_, _>>().map_err(Fault::from)?;
                     self.append(files, opened, catalogs, source_position_ending(last)?).await?;
-                    // The other node has these too, so neither can go on without them.
-                    stream.release();
+                    release_if_shared();
                     self.shell.trouble.clear();
                 }
             }
@@ -133,17 +148,10 @@ impl Contents {
                     ));
                 }
                 previous_end = located.end();
-                match &located.record {
-                    Record::StreamCommit { xid, last, .. } => commits.push((*xid, last.through)),
-                    Record::Commit { changes, .. } if located.end() > catalog.0 => {
-                        if let Some(patch) = Note::of(changes).map(|note| note.patch).filter(|patch| !patch.is_empty())
-                        {
-                            let (_, before) = catalogs.last().unwrap_or(catalog);
-                            catalogs.push((located.end(), Arc::new(catalog_patch::patched(before, patch)?)));
-                        }
-                    }
-                    _ => {}
+                if let Record::StreamCommit { xid, last, .. } = located.record {
+                    commits.push((xid, last.through));
                 }
+                catalogs.extend(version_made_by(&located, catalogs.last().unwrap_or(catalog))?);
             }
         }
         Ok(Contents { commits, catalogs })

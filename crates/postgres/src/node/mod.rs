@@ -2,7 +2,7 @@
 //! follows that one's stream, and takes the slot once the source has let go of it.
 //!
 //! ```text
-//!   PostgreSQL ──slot──→ active decoder ──synced frames──→ standby decoder
+//!   PostgreSQL ──slot──→ active decoder ──written frames─→ standby decoder
 //!                              └───── released frames ─────┴─→ replicas
 //! ```
 //!
@@ -96,7 +96,9 @@ struct Node {
     status: Arc<SessionStatus>,
     /// The id of our latest session's term.
     term: Mutex<Option<u64>>,
-    /// The end of the commit log, which is synced.
+    /// The end of the commit log.
+    written: watch::Sender<Lsn>,
+    /// How far that is synced, with the spools of its commits.
     synced: watch::Sender<Lsn>,
     /// The source's timeline there.
     timeline: Mutex<Option<u32>>,
@@ -155,6 +157,7 @@ pub fn start_decoder(
         from_replicas: Mutex::default(),
         has_rival: AtomicBool::default(),
         term: Mutex::default(),
+        written: watch::Sender::default(),
         synced: watch::Sender::default(),
         timeline: Mutex::default(),
         usable: Mutex::default(),
@@ -446,7 +449,7 @@ impl Node {
         catalogs: Vec<CatalogVersion>,
         source_position: SourcePosition,
     ) -> Result<(), Fault> {
-        files.append(frames, catalogs, source_position).await?;
+        files.append(frames, catalogs, source_position, |end| _ = self.written.send_replace(end)).await?;
         self.note_synced(files);
         Ok(())
     }
@@ -467,6 +470,7 @@ impl Node {
             self.status.checkpoints.note_reach(&self.shell.env, reach);
         }
         *self.timeline.lock() = files.source_position.map(|position| position.timeline);
+        self.written.send_if_modified(|written| std::mem::replace(written, end) != end);
         self.synced.send_replace(end);
     }
 

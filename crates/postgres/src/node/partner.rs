@@ -10,6 +10,7 @@ use freshet_translate::catalog_patch;
 use freshet_types::{Lsn, Tip};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Node;
@@ -88,7 +89,7 @@ impl Node {
                 return StreamStart { point, catalog_at, catalog }.send(link).await;
             }
             PartnerRequest::Checkpoints { held } => return self.send_checkpoints(held, link).await,
-            PartnerRequest::Fetch { after } => return self.send_synced(after, link).await,
+            PartnerRequest::Fetch { after } => return self.send_frames(after, &self.synced, link).await,
             PartnerRequest::Follow { after } => {
                 let stream = self.shell.stream()?;
                 let unfit = async {
@@ -101,7 +102,7 @@ impl Node {
                     Broken::Peer("it is no longer sure that it holds the slot".into())
                 };
                 let ended = tokio::select! {
-                    ended = self.send_synced(after, link) => ended,
+                    ended = self.send_frames(after, &self.written, link) => ended,
                     broken = unfit => Err(broken),
                 };
                 self.acknowledged.send_replace(None);
@@ -111,9 +112,9 @@ impl Node {
         link.sender.send(&Message::Partner(reply)).await
     }
 
-    /// A commit lane that does not wait for frames to be released. The partner says how far it has synced them,
-    /// which counts only once its tip has proved to be of our log.
-    async fn send_synced(&self, after: Tip, link: &mut Link) -> Result<(), Broken> {
+    /// A commit lane that goes as far as `end`, and does not wait for frames to be released. Each side says how far it has synced
+    /// them. The partner's word counts only once its tip has proved to be of our log.
+    async fn send_frames(&self, after: Tip, end: &watch::Sender<Lsn>, link: &mut Link) -> Result<(), Broken> {
         let stream = self.shell.stream()?;
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
         let is_ours = AtomicBool::new(false);
@@ -122,7 +123,8 @@ impl Node {
             is_ours.store(true, Relaxed);
             lanes::send_log(
                 stream.read_commits(after.lsn)?,
-                self.synced.subscribe(),
+                end.subscribe(),
+                Some(self.synced.subscribe()),
                 &mut link.sender,
                 Ok,
                 |_| Vec::new(),

@@ -93,7 +93,7 @@ async fn send_wal(node: &Node, store: &Store, decoder: Option<WalReader>, link: 
             }
         };
         let heartbeats = |positions| node.primary().map_or(Vec::new(), |it| it.node.traces.leaving(positions));
-        lanes::send_log(log.reader(after)?, committed, &mut link.sender, unwrap_entry, heartbeats, drop).await
+        lanes::send_log(log.reader(after)?, committed, None, &mut link.sender, unwrap_entry, heartbeats, drop).await
     };
     // A decoder may well stay on this link while we become the leader.
     let pacing = async {

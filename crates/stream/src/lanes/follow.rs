@@ -202,12 +202,26 @@ fn first_portion(frames: &[Frame]) -> Option<usize> {
 
 /// Waits for a log to go on from `held`, and returns all of it that has arrived: nothing, if that was a ping.
 pub async fn receive_frames(receiver: &mut Receiver, held: Lsn, expect: impl Fn(Trace)) -> Result<Vec<Frame>, Broken> {
+    receive_frames_and(receiver, held, |message| {
+        if let Message::Trace(trace) = message {
+            expect(trace)
+        }
+    })
+    .await
+}
+
+/// As [`receive_frames`], and lets the caller `hear` the traces and the sender's positions that come among the frames.
+pub async fn receive_frames_and(
+    receiver: &mut Receiver,
+    held: Lsn,
+    hear: impl Fn(Message),
+) -> Result<Vec<Frame>, Broken> {
     let mut frames: Vec<Frame> = Vec::new();
     let mut next = Some(receiver.receive(STALE_AFTER).await?);
     while let Some(message) = next {
         match message {
             Message::Frame(frame) => frames.push(continuing(frames.last().map_or(held, |last| last.end), frame)?),
-            Message::Trace(trace) => expect(trace),
+            Message::Trace(_) | Message::Position(_) => hear(message),
             Message::Ping => {}
             other => return Err(Broken::unexpected(&other)),
         }

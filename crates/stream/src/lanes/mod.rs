@@ -14,7 +14,7 @@ mod window;
 use std::convert::Infallible;
 use std::time::Duration;
 
-pub use follow::{Consumer, Follower, continuing, receive_frames};
+pub use follow::{Consumer, Follower, continuing, receive_frames, receive_frames_and};
 pub use look_ahead::{look_ahead, look_for_cuts};
 pub use progress::{hear_reports, send_progress_reports, send_reports};
 pub use send::{await_tip, send_commits, send_log, send_spools};

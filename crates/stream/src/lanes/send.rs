@@ -43,9 +43,11 @@ pub async fn await_tip(
 }
 
 /// Sends a log's frames as `end` moves, for ever. It pings too, so the link stands however long the primary is away.
+/// If `synced` is given, the follower is told each new value of that, before any frame that was written later.
 pub async fn send_log(
     reader: Option<LogReader>,
     mut end: watch::Receiver<Lsn>,
+    mut synced: Option<watch::Receiver<Lsn>>,
     sender: &mut Sender,
     prepare: fn(Frame) -> Result<Frame, Fault>,
     heartbeats: impl Fn(Range<Lsn>) -> Vec<Passage>,
@@ -53,8 +55,14 @@ pub async fn send_log(
 ) -> Result<(), Broken> {
     let (mut reader, mut pinged) = (reader.ok_or_else(too_old)?, tokio::time::interval(PING_INTERVAL));
     pinged.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut told = None;
     loop {
         let (through, mut bytes) = (*end.borrow_and_update(), 0);
+        if let Some(position) = synced.as_mut().map(|synced| *synced.borrow_and_update())
+            && told.replace(position) != Some(position)
+        {
+            sender.queue(&Message::Position(position));
+        }
         while bytes < WRITE_BYTES {
             match reader.next(through)? {
                 Next::Frame(frame) => {
@@ -72,6 +80,7 @@ pub async fn send_log(
                 biased;
                 _ = pinged.tick() => drop(sender.queue(&Message::Ping)),
                 moved = end.changed() => moved.map_err(|_| Fault::Stopping)?,
+                Some(Ok(())) = async { Some(synced.as_mut()?.changed().await) } => {}
             }
         }
     }
@@ -94,7 +103,8 @@ pub async fn send_commits(stream: &Stream, after: Lsn, tip: Tip, link: &mut Link
         is_ours.store(true, Relaxed);
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
         let heartbeats = |positions| stream.traces().leaving(positions);
-        send_log(stream.read_commits(after)?, stream.watch_released(), &mut link.sender, Ok, heartbeats, count).await
+        send_log(stream.read_commits(after)?, stream.watch_released(), None, &mut link.sender, Ok, heartbeats, count)
+            .await
     };
     while_served(stream, async {
         tokio::select! {

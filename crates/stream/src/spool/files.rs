@@ -139,6 +139,13 @@ impl Files {
         self.read_stored(segment, offset, HEADER_BYTES + payload_bytes)
     }
 
+    /// After a failed sync, what can be read of a chunk may be only in the page cache, where no later sync would look for it.
+    pub fn write_again(&self, Place { segment, offset, length, .. }: Place) -> Result<(), Fault> {
+        let (path, mut stored) = (self.segment_path(segment), vec![0; length as usize]);
+        let file = self.env.disk.open(&path).map_err(Fault::disk(&path))?;
+        file.read_at(offset, &mut stored).and_then(|()| file.write_at(offset, &stored)).map_err(Fault::disk(&path))
+    }
+
     fn read_stored(&self, segment: u32, offset: u64, length: usize) -> Result<Option<(Place, Frame)>, Fault> {
         if !(HEADER_BYTES..=HEADER_BYTES + FRAME_BYTES_MAX).contains(&length) {
             return Ok(None);
@@ -161,13 +168,14 @@ impl Files {
         }
     }
 
-    /// Makes `chunks` durable, and then their entries, at `offset` of the index. Returns where each lies.
-    pub fn sync(&self, chunks: &[Chunk], offset: u64) -> Result<Vec<Range<u64>>, Fault> {
+    pub fn sync_segment(&self, segment: u32) -> Result<(), Fault> {
+        let path = self.segment_path(segment);
+        self.env.disk.open(&path).and_then(|file| file.sync()).map_err(disk_or_missing(&path))
+    }
+
+    /// Makes the names of the segments of synced `chunks` durable, and then their entries, at `offset` of the index. Returns where each lies.
+    pub fn enter(&self, chunks: &[Chunk], offset: u64) -> Result<Vec<Range<u64>>, Fault> {
         let disk = &self.env.disk;
-        for in_segment in chunks.chunk_by(|a, b| a.place.segment == b.place.segment) {
-            let path = self.segment_path(in_segment[0].place.segment);
-            disk.open(&path).and_then(|file| file.sync()).map_err(disk_or_missing(&path))?;
-        }
         let path = self.index_path();
         let index = if offset == 0 { disk.create(&path) } else { disk.open(&path) }.map_err(disk_or_missing(&path))?;
         if chunks.iter().any(|chunk| chunk.place.offset == 0) {

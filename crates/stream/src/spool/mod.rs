@@ -1,7 +1,7 @@
 //! A spool holds the chunks of one large transaction, from its first change until nobody needs them.
 //!
 //! Invariant: `origin <= synced <= progress`. What was received but not synced is fetched again after
-//! a crash, and nothing else is.
+//! a crash, unless it is [salvaged](Spool::salvage), and nothing else is.
 //!
 //! A cut moves no data. It costs one entry in the index and a read of the one chunk and page that it divides,
 //! whatever it voids. The space goes back later, once that entry is synced.
@@ -56,15 +56,27 @@ pub struct Spool {
     appending: Mutex<bool>,
     /// Held while syncing. The size of the index file; `None` once closed, or once a sync has failed.
     syncing: Mutex<Option<u64>>,
+    /// Held while the segments are synced, since only one of two syncs might learn of a failure. Whether one has failed.
+    flushing: Mutex<bool>,
 }
 
 struct State {
     index: Index,
     synced: Lsn,
+    /// How far the chunks' own bytes are durable, and how far they will be once the flush that is under way has ended.
+    flushed: Lsn,
+    flushing: Lsn,
+    /// The chunks that the index file does not name yet.
     unsynced: Vec<Chunk>,
     unsynced_change_bytes: u64,
     /// Freed space, each with the position that must be synced before it is given back.
     holes: Vec<(Lsn, Hole)>,
+}
+
+impl State {
+    fn unsynced_after(&self, position: Lsn) -> &[Chunk] {
+        &self.unsynced[self.unsynced.partition_point(|chunk| chunk.progress.through <= position)..]
+    }
 }
 
 /// What one call of [`Spool::append`] did.
@@ -81,6 +93,8 @@ impl Spool {
         let state = State {
             index: Index::new(origin),
             synced: origin.through,
+            flushed: Lsn::ZERO,
+            flushing: Lsn::ZERO,
             unsynced: vec![],
             unsynced_change_bytes: 0,
             holes: vec![],
@@ -94,6 +108,7 @@ impl Spool {
             is_copy: AtomicBool::new(false),
             appending: Mutex::new(true),
             syncing: Mutex::new(Some(0)),
+            flushing: Mutex::new(false),
         }
     }
 
@@ -276,21 +291,20 @@ impl Spool {
     }
 
     /// Takes in the chunks that an earlier run wrote after its last sync, as far as they are whole and follow on.
-    /// They may be only in the page cache, so this is for a spool that nobody will rely on after another crash.
     pub(crate) fn salvage(&self) -> Result<(), Fault> {
         let _appending = self.appending.lock();
         loop {
             let last = self.state.lock().index.last();
             let (segment, offset) = last.map_or((0, 0), |chunk| (chunk.place.segment, chunk.place.end()));
             // A run before that one may have left chunks too, of the same changes but divided differently.
-            let follows_on = |(place, frame): (Place, Frame)| {
+            let follows_on = |segment, offset| {
+                let Some((place, frame)) = self.files.find(segment, offset)? else { return Ok::<_, Fault>(false) };
+                self.files.write_again(place)?;
                 let held = self.progress().through;
                 let add = |records: Vec<Located>| self.add(frame.start..frame.end, &records, || Ok(place)).is_ok();
-                held <= frame.start && frame.start < frame.end && frame.records().is_ok_and(add)
+                Ok(held <= frame.start && frame.start < frame.end && frame.records().is_ok_and(add))
             };
-            if !self.files.find(segment, offset)?.is_some_and(follows_on)
-                && !self.files.find(segment + 1, 0)?.is_some_and(follows_on)
-            {
+            if !follows_on(segment, offset)? && !follows_on(segment + 1, 0)? {
                 return Ok(());
             }
         }
@@ -361,27 +375,57 @@ impl Spool {
         Ok(RunningSum { checksum: chunk.checksum_before, bytes }.before(position, &records)?)
     }
 
-    pub fn unsynced_bytes(&self) -> u64 {
-        self.state.lock().unsynced.iter().map(Chunk::stored_bytes).sum()
+    /// What no [flush](Spool::flush) has begun on.
+    pub fn unflushed_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        state.unsynced_after(state.flushing).iter().map(Chunk::stored_bytes).sum()
     }
 
-    /// Makes all that was appended durable, and returns how many bytes that added to the index.
+    /// Whether a [flush](Spool::flush) would have nothing to do or to wait for.
+    pub fn is_flushed(&self) -> bool {
+        let state = self.state.lock();
+        state.unsynced_after(state.flushed).is_empty()
+    }
+
+    /// Makes the bytes of all chunks durable, but neither their files' names nor their entries in the index.
+    /// Once the names are durable too, they can be [salvaged](Spool::salvage) after any crash.
+    pub fn flush(&self) -> Result<(), Fault> {
+        let mut has_failed = self.flushing.lock();
+        if std::mem::replace(&mut *has_failed, true) {
+            return Err(Fault::Stopping);
+        }
+        let (through, mut segments) = {
+            let state = &mut *self.state.lock();
+            state.flushing = state.index.progress().through;
+            (state.flushing, Vec::from_iter(state.unsynced_after(state.flushed).iter().map(|it| it.place.segment)))
+        };
+        segments.dedup();
+        segments.into_iter().try_for_each(|segment| self.files.sync_segment(segment))?;
+        (self.state.lock().flushed, *has_failed) = (through, false);
+        Ok(())
+    }
+
+    /// Makes all that was appended durable, and returns how many bytes that added to the index. If it finds the
+    /// disk full, it may be tried again.
     pub(crate) fn sync(&self) -> Result<u64, Fault> {
         let mut index_size = self.syncing.lock();
         let offset = index_size.take().ok_or(Fault::Stopping)?;
         let chunks = {
             let mut state = self.state.lock();
             state.unsynced_change_bytes = 0;
-            std::mem::take(&mut state.unsynced)
+            state.unsynced.clone()
         };
         let mut end = offset;
         if let Some(last) = chunks.last() {
-            let filed = self.files.sync(&chunks, offset)?;
+            self.flush()?;
+            let filed = self.files.enter(&chunks, offset);
+            let filed = filed.inspect_err(|fault| *index_size = fault.is_full_disk().then_some(offset))?;
             end = filed.last().map_or(end, |last| last.end);
             let state = &mut *self.state.lock();
             chunks.iter().zip(filed).for_each(|(chunk, filed)| state.index.note_filed(chunk, filed));
             assert!(state.synced < last.progress.through, "each chunk is synced once, in order");
             state.synced = last.progress.through;
+            state.unsynced = state.unsynced.split_off(chunks.len());
         }
         *index_size = Some(end);
         Ok(end - offset)
@@ -423,7 +467,9 @@ impl Spool {
     pub(crate) fn close(&self) {
         *self.appending.lock() = false;
         *self.syncing.lock() = None;
-        let index = &mut self.state.lock().index;
+        let _flushing = self.flushing.lock();
+        let State { index, unsynced, .. } = &mut *self.state.lock();
+        unsynced.clear();
         index.trim(index.progress());
     }
 }

@@ -17,6 +17,7 @@ mod restarts;
 mod restore;
 mod resuming;
 mod seeds;
+mod synced_commits;
 mod verify;
 
 use std::num::NonZero;

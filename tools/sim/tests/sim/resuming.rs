@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_decoder::{Decoder, DecoderOptions, Durability, FrontEnd, Shell, StreamEnd};
+use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
 use freshet_env::sim::World;
 use freshet_log::LogOptions;
 use freshet_net::peer::{Broken, Link, Message, Request, Service};
@@ -131,7 +131,7 @@ struct ScriptReader {
 impl ScriptReader {
     async fn run_session(&self) -> Result<std::convert::Infallible, Fault> {
         let (shell, source, start) = (&self.shell, &*self.source, RecoveryPoint::at(Lsn::FIRST));
-        let stream = match Stream::open(&shell.env, &shell.dir(), shell.stream_options())? {
+        let stream = match Stream::open_whole(&shell.env, &shell.dir(), shell.stream_options())? {
             Some((stream, _)) => stream,
             None => Stream::create(&shell.env, &shell.dir(), shell.stream_options(), DATABASE, &start)?,
         };
@@ -156,7 +156,8 @@ impl ScriptReader {
             log.append(&Record::Running { open: job.iter().map(|job| (job.xid, job.last)).collect() });
             log.append(&Record::Heartbeat { time: shell.env.clock.now() });
             let next = FrameBuilder::new(log.end());
-            sorter.sort(&[std::mem::replace(&mut log, next).finish()], Durability::Beforehand).await?;
+            let committed = sorter.sort(&[std::mem::replace(&mut log, next).finish()]).await?;
+            sorter.sync(committed).await?;
             stream.release();
             sleep(Duration::from_millis(50)).await;
         }

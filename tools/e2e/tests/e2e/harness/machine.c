@@ -10,7 +10,9 @@
 #include <sched.h>
 #include <signal.h>
 #include <stdarg.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -35,7 +37,7 @@
 // In the order of `Setting`.
 static volatile struct {
     long processors, open_files, disk_bytes, no_inodes, no_threads, refused_threads, suspended_ns, over_quota, threads;
-    long stopped_clock;
+    long stopped_clock, held_syncs, waiting_syncs;
 } unset, *machine = &unset;
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
@@ -76,6 +78,29 @@ static int open_with(const char *path, int flags, va_list rest) {
     }
 OPEN(open)
 OPEN(open64)
+
+// In the order of `Syncs`.
+static long kind_of_sync(int file) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0) abort();
+    if (strstr(path, "/stream/commits") && !strstr(path, ".spare")) return 1;
+    return strstr(path, "/stream/spools") && !strstr(path, ".index") ? 2 : 3;
+}
+
+#define SYNC(name) \
+    int name(int file) { \
+        REAL(name); \
+        long held = machine->held_syncs; \
+        if (held && held == kind_of_sync(file)) { \
+            __sync_fetch_and_add(&machine->waiting_syncs, 1); \
+            while (machine->held_syncs == held) usleep(1000); \
+            __sync_fetch_and_sub(&machine->waiting_syncs, 1); \
+        } \
+        return real(file); \
+    }
+SYNC(fsync)
+SYNC(fdatasync)
 
 static __thread long used_bytes;
 

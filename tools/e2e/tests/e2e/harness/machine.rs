@@ -28,6 +28,20 @@ pub enum Setting {
     Threads,
     /// The time of day stands still, so many seconds after 1970.
     StoppedClock,
+    /// These [`Syncs`] do not begin for as long as it is set.
+    HeldSyncs,
+    /// How many syncs have been held, and have not begun.
+    WaitingSyncs,
+}
+
+/// A kind of sync, by its file.
+#[derive(Clone, Copy)]
+pub enum Syncs {
+    /// The segments that are in use, and their directory.
+    CommitLog = 1,
+    /// The spools' segments, and their directory.
+    Chunks,
+    Others,
 }
 
 pub struct Machine {

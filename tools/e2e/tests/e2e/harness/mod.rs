@@ -29,7 +29,7 @@ use std::time::Duration;
 pub use chain::{Budgets, Chain};
 pub use front_end::{only_pgoutput, reads_wal};
 pub use group::{FINDING_THE_LEADER, Group, write_url};
-pub use machine::{Machine, Setting};
+pub use machine::{Machine, Setting, Syncs};
 pub use node::Node;
 pub use open_bugs::{Shows, expect_failure, within};
 pub use pair::{LEAST_REPLICA, Pair, assert_right_or_refused, rows_or_refusal};

@@ -23,6 +23,7 @@ mod forms;
 mod generated;
 mod growing_catalogs;
 mod harm;
+mod held_syncs;
 mod hidden_defaults;
 mod hosts;
 mod index_ids;
