@@ -9,7 +9,8 @@ const OWN_FRAME_BYTES_MIN: u64 = 64 << 10;
 /// A frame's records.
 pub struct OpenedFrame {
     pub records: Vec<Located>,
-    pub(crate) end: Lsn,
+    pub start: Lsn,
+    pub end: Lsn,
     /// What the records take in a frame.
     pub payload_bytes: usize,
     /// The commit log's frame of the same positions, compressed.
@@ -19,7 +20,17 @@ pub struct OpenedFrame {
 impl OpenedFrame {
     /// Decodes the frame's records.
     pub fn of(frame: &Frame) -> Result<OpenedFrame, Malformed> {
-        Ok(OpenedFrame { records: frame.records()?, end: frame.end, payload_bytes: frame.payload.len(), commits: None })
+        let (start, end) = (frame.start, frame.end);
+        Ok(OpenedFrame { records: frame.records()?, start, end, payload_bytes: frame.payload.len(), commits: None })
+    }
+
+    /// For a frame of another node's commit log, which goes into ours as it is.
+    pub fn of_commit_log(frame: Frame) -> Result<OpenedFrame, Malformed> {
+        let opened = OpenedFrame::of(&frame)?;
+        match opened.records.iter().all(|located| located.record.spool().is_none()) {
+            true => Ok(OpenedFrame { commits: Some(frame), ..opened }),
+            false => Err(Malformed("a commit log has a record of a spool")),
+        }
     }
 
     /// Whether a frame is large enough that [`OpenedFrame::compressing`] may have work to do.

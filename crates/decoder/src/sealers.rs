@@ -79,11 +79,14 @@ impl Sealers {
 
     /// The answer comes once the spool is whole, and matches the primary's checksum.
     pub async fn finish(&self, xid: Xid, last: Progress) -> Result<oneshot::Receiver<Arc<Spool>>, Fault> {
-        let (done, answer) = oneshot::channel();
+        let ((done, answer), flushers) = (oneshot::channel(), self.flushers.clone());
         let job = move |stream: &Stream| {
             let spool = stream.spool(xid).filter(|spool| spool.progress() == last);
             let mismatch = || Fault::Inconsistent(format!("the spool of {xid} does not match its commit"));
-            let _ = done.send(spool.ok_or_else(mismatch)?);
+            let spool = spool.ok_or_else(mismatch)?;
+            let _ = done.send(spool.clone());
+            // A checkpoint would sync such spools one at a time, and might fall ever further behind.
+            hand_to(&flushers, stream, move |stream| stream.sync_spool(&spool));
             Ok(())
         };
         self.submit(xid, job).await.map(|()| answer)
@@ -118,8 +121,16 @@ fn seal(stream: &Stream, spool: Arc<Spool>, records: &[Located], flushers: &Work
         return spool.flush();
     }
     if unflushed_bytes > UNFLUSHED_BYTES && !was_due {
-        let stream = stream.clone();
-        flushers.submit(move || spool.flush().unwrap_or_else(|fault| stream.fail(fault)));
+        hand_to(flushers, stream, move |_| spool.flush());
     }
     Ok(())
+}
+
+fn hand_to(flushers: &WorkerPool, stream: &Stream, sync: impl FnOnce(&Stream) -> Result<(), Fault> + Send + 'static) {
+    let stream = stream.clone();
+    flushers.submit(move || match sync(&stream) {
+        // The spool has been discarded meanwhile, or another task has a fault of it to report.
+        Ok(()) | Err(Fault::Stopping) => {}
+        Err(fault) => stream.fail(fault),
+    });
 }

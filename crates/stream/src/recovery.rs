@@ -45,6 +45,24 @@ impl Stream {
 
     /// The stream that an earlier run left, if any, and its last [`RestartPositions::resume`].
     pub fn open(env: &Env, dir: &Path, options: StreamOptions) -> Result<Option<(Stream, Lsn)>, Fault> {
+        let Some(saved) = Stream::read_checkpoint(env, dir)? else { return Ok(None) };
+        let resume = saved.resume;
+        Ok(Some((Stream::recover(env, dir, options, saved)?.settle(resume)?, resume)))
+    }
+
+    /// As [`Stream::open`], but every commit of the result is [whole](crate::whole_commits) and durable.
+    pub fn open_whole(env: &Env, dir: &Path, options: StreamOptions) -> Result<Option<(Stream, Lsn)>, Fault> {
+        while let Some(saved) = Stream::read_checkpoint(env, dir)? {
+            let (checkpointed, resume) = (saved.received, saved.resume);
+            let stream = Stream::recover(env, dir, options, saved)?;
+            if stream.complete_commits(checkpointed)? {
+                return Ok(Some((stream.settle(resume)?, resume)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_checkpoint(env: &Env, dir: &Path) -> Result<Option<Checkpoint>, Fault> {
         let Some(saved) = control::read::<Checkpoint>(env, &dir.join(FILE))? else { return Ok(None) };
         if saved.spools.iter().any(|listed| listed.committed.is_some_and(|(at, _)| at <= listed.xid.0)) {
             return Err(Fault::damaged(&dir.join(FILE), 0)(Malformed("a transaction commits before it begins")));
@@ -53,8 +71,7 @@ impl Stream {
         if !commits.chain([saved.received]).is_sorted() {
             return Err(Fault::damaged(&dir.join(FILE), 0)(Malformed("its commits are out of order")));
         }
-        let resume = saved.resume;
-        Ok(Some((Stream::recover(env, dir, options, saved)?, resume)))
+        Ok(Some(saved))
     }
 
     /// Opens what a stream has after `at`, where its checkpoint is missing or of no use. The caller must know that the
@@ -73,7 +90,7 @@ impl Stream {
         let spools_dir = dir.join("spools");
         env.disk.list(dir).map_err(Fault::needed(dir))?;
         env.disk.create_dir(&spools_dir).map_err(Fault::disk(&spools_dir))?;
-        Stream::recover(env, dir, options, saved)
+        Stream::recover(env, dir, options, saved)?.settle(at.applied)
     }
 
     /// The file that makes a directory a stream.
@@ -108,10 +125,14 @@ impl Stream {
         stream.replay(saved.received)?;
         // One whose `Begin` the log has lost is dropped with the others that are ahead.
         aborted.range(..Xid(stream.received())).for_each(|&xid| stream.spool_table().abort(xid));
-        stream.drop_spools_ahead(saved.resume)?;
-        // A power cut must not bring back half of a spool whose name is about to be used again.
-        env.disk.sync_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;
         Ok(stream)
+    }
+
+    /// The last step of a recovery, which may write a checkpoint.
+    fn settle(self, resume: Lsn) -> Result<Stream, Fault> {
+        self.drop_spools_ahead(resume)?;
+        // A power cut must not bring back half of a spool whose name is about to be used again.
+        self.sync_spool_names().map(|()| self)
     }
 
     /// For a restore, which has no upstream: takes in the chunks that were written but not yet synced.

@@ -11,24 +11,11 @@ use freshet_types::{Fault, Lsn};
 use crate::Stream;
 
 impl Stream {
-    pub fn open_whole(
-        env: &freshet_env::Env,
-        dir: &std::path::Path,
-        options: crate::StreamOptions,
-    ) -> Result<Option<(Stream, Lsn)>, Fault> {
-        loop {
-            let Some(opened) = Stream::open(env, dir, options)? else { return Ok(None) };
-            if opened.0.complete_commits(Lsn::ZERO)? {
-                return Ok(Some(opened));
-            }
-        }
-    }
-
     /// Makes the spools of the commits after the checkpoint at `checkpointed` whole and durable. If one cannot be, the commit log is cut
     /// before it, and the result is false: the stream must then be opened again.
     pub(crate) fn complete_commits(&self, checkpointed: Lsn) -> Result<bool, Fault> {
         let commits = Vec::from_iter(self.spool_table().committed_after(checkpointed).cloned());
-        for commit in commits {
+        for commit in commits.into_iter().filter(|commit| !commit.is_whole()) {
             commit.spool.salvage()?;
             if commit.spool.progress() != commit.last {
                 return self.drop_commits_from(commit.at).map(|()| false);

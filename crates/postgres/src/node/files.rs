@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_decoder::{OpenedFrame, Shell, Sorter};
 use freshet_env::Env;
 use freshet_log::{Next, control};
@@ -15,7 +14,7 @@ use freshet_stream::Stream;
 use freshet_translate::Catalog;
 use freshet_translate::catalog_patch::{self, Note};
 use freshet_translate::protections::Protections;
-use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
+use freshet_types::{DatabaseId, Fault, Frame, Located, Lsn, Record, RecoveryPoint, SourcePosition};
 use tokio::time::Instant;
 
 pub(super) use super::saved_catalog::CatalogVersion;
@@ -56,15 +55,16 @@ impl Files {
             return Ok(None);
         };
         let Some(frame) = last_frame(&stream)? else { return Ok(None) };
-        if source_position_ending(&frame).is_err() && !SavedCatalog::exists(&shell.env, &shell.dir())? {
+        let records = frame.records()?;
+        if source_position_ending(&records).is_err() && !SavedCatalog::exists(&shell.env, &shell.dir())? {
             return Err(Fault::Setup("this directory has followed a Freshet primary; give --data another".into()));
         }
         let Some(saved) = SavedCatalog::open(&shell.env, &shell.dir(), stream.received())? else { return Ok(None) };
         if stream.holdings().whole < stream.received() {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
-        let source_position = Some(source_position_ending(&frame)?);
-        let digest = last_changes(&frame)?.and_then(|changes| Note::of(&changes)?.history_digest);
+        let source_position = Some(source_position_ending(&records)?);
+        let digest = last_changes(&records).and_then(|changes| Note::of(changes)?.history_digest);
         // The formats whose frames have no digest saved each version before its frame.
         let catalog = saved.replay(&stream, saved_through, digest.unwrap_or(saved.last.1.history_digest))?;
         let keeper = Keeper::new(saved, saved_through, (stream.received(), catalog.clone()));
@@ -206,17 +206,14 @@ fn read_protections(env: &Env, path: &Path) -> Result<Option<Protections>, Fault
     }
 }
 
-pub(super) fn source_position_ending(frame: &Frame) -> Result<SourcePosition, Fault> {
-    let source_position = last_changes(frame)?.and_then(|changes| SourcePosition::from_changes(&changes));
+pub(super) fn source_position_ending(records: &[Located]) -> Result<SourcePosition, Fault> {
+    let source_position = last_changes(records).and_then(SourcePosition::from_changes);
     source_position.ok_or_else(|| Fault::Inconsistent("the commit log does not end with a source position".into()))
 }
 
-/// The changes of the small commit that ends the frame, if one does.
-fn last_changes(frame: &Frame) -> Result<Option<Bytes>, Fault> {
-    Ok(match frame.records()?.pop().map(|located| located.record) {
-        Some(Record::Commit { changes, .. }) => Some(changes),
-        _ => None,
-    })
+/// The changes of the small commit that ends the records, if one does.
+fn last_changes(records: &[Located]) -> Option<&[u8]> {
+    if let Record::Commit { changes, .. } = &records.last()?.record { Some(changes) } else { None }
 }
 
 fn last_frame(stream: &Stream) -> Result<Option<Frame>, Fault> {

@@ -15,9 +15,9 @@ use freshet_env::Priority;
 use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, PartnerRequest, Request, STALE_AFTER, Sender};
 use freshet_stream::Stream;
 use freshet_stream::lanes::{Consumer, Follower, receive_frames_and};
-use freshet_types::{Fault, Frame, Lsn, Record, Xid};
+use freshet_types::{Fault, Lsn, Record, Xid};
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Node;
 use super::files::{CatalogVersion, Files, source_position_ending};
@@ -67,11 +67,15 @@ impl Node {
                 stream.release();
             }
         };
-        let hear = |message| {
-            if let Message::Position(synced) = message {
+        // A partner pings when it has sent all that it has. Whatever comes before that can share one sync.
+        let (is_partner, is_more_coming) = (matches!(request, Request::Partner(_)), AtomicBool::new(false));
+        let hear = |message| match message {
+            Message::Position(synced) => {
                 theirs.fetch_max(synced.0, Relaxed);
                 release_if_shared();
             }
+            Message::Ping => is_more_coming.store(false, Relaxed),
+            _ => {}
         };
         let (mut link, _) = peer::dial(env, address, Some(stream.database()), request).await?;
         let ((end, mut bulk_ended), from) = (oneshot::channel(), address.to_owned());
@@ -85,7 +89,25 @@ impl Node {
         let storing = async {
             while stream.received() < target {
                 let arrived = async {
-                    let frames = receive_frames_and(&mut link.receiver, stream.received(), hear).await?;
+                    let (mut frames, mut bytes) = (Vec::<OpenedFrame>::new(), 0);
+                    let began = Instant::now();
+                    is_more_coming.store(is_partner, Relaxed);
+                    loop {
+                        let held = frames.last().map_or(stream.received(), |last| last.end);
+                        for frame in receive_frames_and(&mut link.receiver, held, hear).await? {
+                            let frame = OpenedFrame::of_commit_log(frame).map_err(Fault::from)?;
+                            bytes += frame
+                                .records
+                                .iter()
+                                .map(|it| size_of_val(it) + it.record.span() as usize)
+                                .sum::<usize>();
+                            frames.push(frame);
+                        }
+                        let is_enough = bytes >= self.status.budget.share_bytes || began.elapsed() > 2 * PING_INTERVAL;
+                        if is_enough || !is_more_coming.load(Relaxed) {
+                            break;
+                        }
+                    }
                     let contents = Contents::of(&frames, &files.catalog)?;
                     wait_for_spools(&stream, &consumer, &contents.commits).await.map(|()| (frames, contents.catalogs))
                 };
@@ -94,8 +116,8 @@ impl Node {
                     broken = &mut bulk_ended => return Err(broken.unwrap_or(Fault::Stopping.into())),
                 };
                 if let Some(last) = frames.last() {
-                    let opened = frames.iter().map(OpenedFrame::of).collect::<Result<_, _>>().map_err(Fault::from)?;
-                    self.append(files, opened, catalogs, source_position_ending(last)?).await?;
+                    let source_position = source_position_ending(&last.records)?;
+                    self.append(files, frames, catalogs, source_position).await?;
                     release_if_shared();
                     self.shell.trouble.clear();
                 }
@@ -136,11 +158,11 @@ struct Contents {
 impl Contents {
     /// If `catalog` is a partner's, it holds from a position that we have yet to come to. That position must then be
     /// in the frames: none is ever used twice, so this shows that the catalog is of their history.
-    fn of(frames: &[Frame], catalog: &CatalogVersion) -> Result<Contents, Fault> {
+    fn of(frames: &[OpenedFrame], catalog: &CatalogVersion) -> Result<Contents, Fault> {
         let (mut commits, mut catalogs) = (Vec::new(), Vec::new());
         for frame in frames {
             let mut previous_end = frame.start;
-            for located in frame.records()? {
+            for located in &frame.records {
                 located.check_follows(frame.start)?;
                 if previous_end < catalog.0 && catalog.0 < located.end() {
                     return Err(Fault::Diverged(
@@ -151,7 +173,7 @@ impl Contents {
                 if let Record::StreamCommit { xid, last, .. } = located.record {
                     commits.push((xid, last.through));
                 }
-                catalogs.extend(version_made_by(&located, catalogs.last().unwrap_or(catalog))?);
+                catalogs.extend(version_made_by(located, catalogs.last().unwrap_or(catalog))?);
             }
         }
         Ok(Contents { commits, catalogs })

@@ -210,7 +210,7 @@ pub async fn receive_frames(receiver: &mut Receiver, held: Lsn, expect: impl Fn(
     .await
 }
 
-/// As [`receive_frames`], and lets the caller `hear` the traces and the sender's positions that come among the frames.
+/// As [`receive_frames`], and lets the caller `hear` the traces, positions and pings that come among the frames.
 pub async fn receive_frames_and(
     receiver: &mut Receiver,
     held: Lsn,
@@ -221,8 +221,7 @@ pub async fn receive_frames_and(
     while let Some(message) = next {
         match message {
             Message::Frame(frame) => frames.push(continuing(frames.last().map_or(held, |last| last.end), frame)?),
-            Message::Trace(_) | Message::Position(_) => hear(message),
-            Message::Ping => {}
+            Message::Trace(_) | Message::Position(_) | Message::Ping => hear(message),
             other => return Err(Broken::unexpected(&other)),
         }
         next = receiver.buffered()?;

@@ -43,7 +43,8 @@ pub async fn await_tip(
 }
 
 /// Sends a log's frames as `end` moves, for ever. It pings too, so the link stands however long the primary is away.
-/// If `synced` is given, the follower is told each new value of that, before any frame that was written later.
+/// If `synced` is given, the follower is told each new value of that, before any frame that was written later. It is also
+/// pinged as soon as it has been sent all that there is, so that it knows when to sync.
 pub async fn send_log(
     reader: Option<LogReader>,
     mut end: watch::Receiver<Lsn>,
@@ -55,7 +56,7 @@ pub async fn send_log(
 ) -> Result<(), Broken> {
     let (mut reader, mut pinged) = (reader.ok_or_else(too_old)?, tokio::time::interval(PING_INTERVAL));
     pinged.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut told = None;
+    let (mut told, mut had_frames) = (None, false);
     loop {
         let (through, mut bytes) = (*end.borrow_and_update(), 0);
         if let Some(position) = synced.as_mut().map(|synced| *synced.borrow_and_update())
@@ -66,6 +67,7 @@ pub async fn send_log(
         while bytes < WRITE_BYTES {
             match reader.next(through)? {
                 Next::Frame(frame) => {
+                    had_frames = true;
                     let traces = heartbeats(frame.start..frame.end).into_iter().map(|it| Message::Trace(it.into()));
                     bytes += traces.chain([Message::Frame(prepare(frame)?)]).map(|it| sender.queue(&it)).sum::<usize>();
                 }
@@ -73,6 +75,10 @@ pub async fn send_log(
                 Next::Trimmed => return Err(too_old()),
             }
         }
+        if synced.is_some() && had_frames && bytes < WRITE_BYTES {
+            sender.queue(&Message::Ping);
+        }
+        had_frames &= bytes >= WRITE_BYTES;
         sender.flush().await?;
         sent(bytes as u64);
         if bytes < WRITE_BYTES {
