@@ -36,6 +36,9 @@ Two orders stay. The protections are saved before the frame that changes them, s
 - **The queue held 64 frames,** which is 30 ms at 2,000 commits a second. It holds 4,096 now, within the same memory.
 - **The standby synced after each read of its socket.** Its partner now pings when it has sent all that it has.
 
+The first attempt kept the last saved version of the catalog, and worked out its difference from the present one at each checkpoint. Versions share their tables, so that one
+kept every column unpacked that had been looked at in half a second, and a decoder overran a budget of 64 MB. Now only the frames' own patches wait.
+
 ## Measured
 
 Lag in syncs of 100 ms, which a preloaded library added on both decoders. Each phase ran once for 10 s, on a machine with a load of 90 on 32 cores, and all rows were right.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Kind:** Delay
+- **Kind:** Memory and delay
 - **Found by:** a model-run test, with a library that slowed each sync.
 - **How it showed:** with two decoders on disks that sync in 100 ms, the worst lag was 2.3 s beside migrations, and 9 s beside jobs.
 - **Cause:** each decoder synced its catalog, its spools and its log one after another, and the standby began only when the active one had ended.

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_decoder::{OpenedFrame, Shell, Sorter};
 use freshet_env::Env;
 use freshet_log::{Next, control};
@@ -18,7 +19,7 @@ use freshet_types::{DatabaseId, Fault, Frame, Located, Lsn, Record, RecoveryPoin
 use tokio::time::Instant;
 
 pub(super) use super::saved_catalog::CatalogVersion;
-use super::saved_catalog::{Keeper, SavedCatalog, patch_in};
+use super::saved_catalog::{SavedCatalog, patch_in};
 use crate::session::Shown;
 
 const PROTECTIONS_FILE: &str = "protections";
@@ -34,7 +35,7 @@ struct CopyHold {
 
 pub(super) struct Files {
     env: Env,
-    keeper: Arc<Keeper>,
+    saved: Arc<SavedCatalog>,
     protections_path: PathBuf,
     /// Those that we have written there.
     protections: Option<Protections>,
@@ -59,16 +60,14 @@ impl Files {
         if source_position_ending(&records).is_err() && !SavedCatalog::exists(&shell.env, &shell.dir())? {
             return Err(Fault::Setup("this directory has followed a Freshet primary; give --data another".into()));
         }
-        let Some(saved) = SavedCatalog::open(&shell.env, &shell.dir(), stream.received())? else { return Ok(None) };
+        let digest = last_changes(&records).and_then(|changes| Note::of(changes)?.history_digest);
+        let saved = SavedCatalog::open(&shell.env, &shell.dir(), &stream, saved_through, digest)?;
+        let Some((saved, catalog)) = saved else { return Ok(None) };
         if stream.holdings().whole < stream.received() {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
         let source_position = Some(source_position_ending(&records)?);
-        let digest = last_changes(&records).and_then(|changes| Note::of(changes)?.history_digest);
-        // The formats whose frames have no digest saved each version before its frame.
-        let catalog = saved.replay(&stream, saved_through, digest.unwrap_or(saved.last.1.history_digest))?;
-        let keeper = Keeper::new(saved, saved_through, (stream.received(), catalog.clone()));
-        Ok(Some(Files::assemble(shell, stream, keeper, (Lsn::ZERO, catalog), source_position)))
+        Ok(Some(Files::assemble(shell, stream, saved, (Lsn::ZERO, catalog), source_position)))
     }
 
     pub fn create(
@@ -78,33 +77,32 @@ impl Files {
         catalog: CatalogVersion,
     ) -> Result<Files, Fault> {
         let stream = Stream::create(&shell.env, &shell.dir(), shell.stream_options(), database, at)?;
-        let saved = SavedCatalog::create(&shell.env, &shell.dir(), catalog.clone())?;
-        let keeper = Keeper::new(saved, at.applied, (at.applied, catalog.1.clone()));
-        Ok(Files::assemble(shell, stream, keeper, catalog, None))
+        let saved = SavedCatalog::create(&shell.env, &shell.dir(), &catalog, at.applied)?;
+        Ok(Files::assemble(shell, stream, saved, catalog, None))
     }
 
     fn assemble(
         shell: &Shell,
         stream: Stream,
-        keeper: Keeper,
+        saved: SavedCatalog,
         catalog: CatalogVersion,
         source_position: Option<SourcePosition>,
     ) -> Files {
-        let (env, keeper) = (shell.env.clone(), Arc::new(keeper));
+        let (env, saved) = (shell.env.clone(), Arc::new(saved));
         // A partner may have gone on without the end of this log.
         stream.withhold();
         let sorter = shell.offer_replayed(&stream, stream.received(), {
-            let (keeper, stream) = (keeper.clone(), stream.clone());
+            let (saved, stream) = (saved.clone(), stream.clone());
             move || {
                 // On a full disk the commit log keeps the patches, and the checkpoint must go on to make room.
-                keeper.keep_up().or_else(Fault::unless_full_disk).unwrap_or_else(|fault| stream.fail(fault));
-                keeper.saved_through()
+                saved.keep_up().or_else(Fault::unless_full_disk).unwrap_or_else(|fault| stream.fail(fault));
+                saved.saved_through()
             }
         });
         let protections_path = shell.options.data.join(PROTECTIONS_FILE);
         let (protections, copy_hold) = (None, None);
         let mut files =
-            Files { env, keeper, protections_path, protections, stream, sorter, catalog, source_position, copy_hold };
+            Files { env, saved, protections_path, protections, stream, sorter, catalog, source_position, copy_hold };
         files.hold_copy(files.catalog.1.finished_copy());
         files
     }
@@ -179,9 +177,18 @@ impl Files {
         source_position: SourcePosition,
         on_written: impl FnOnce(Lsn),
     ) -> Result<(), Fault> {
-        let mut patches = frames.iter().flat_map(|frame| &frame.records).filter_map(patch_in);
-        if !catalogs.is_empty() && patches.any(catalog_patch::is_left_out) {
-            self.keeper.save_beforehand(&catalogs)?;
+        let (mut patches, mut left_out) = (Vec::new(), Vec::new());
+        for located in frames.iter().flat_map(|frame| &frame.records).filter(|_| !catalogs.is_empty()) {
+            match patch_in(located).filter(|_| located.end() > self.catalog.0) {
+                Some(patch) if catalog_patch::is_left_out(patch) => {
+                    left_out.push(catalogs.iter().find(|(from, _)| *from == located.end()).expect("it ends its frame"));
+                }
+                Some(patch) => patches.push((located.end(), Bytes::copy_from_slice(patch))),
+                None => {}
+            }
+        }
+        if !left_out.is_empty() {
+            self.saved.save(&left_out)?;
         }
         let latest = catalogs.last().unwrap_or(&self.catalog).1.clone();
         if self.protections.is_none() || !catalogs.is_empty() && latest.may_protect_otherwise(&self.catalog.1) {
@@ -192,7 +199,7 @@ impl Files {
         self.sorter.sync(committed).await?;
         let finished = self.catalog.1.finished_copy();
         self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
-        self.keeper.note_durable((self.stream.received(), self.catalog.1.clone()));
+        self.saved.note_durable((self.stream.received(), self.catalog.1.clone()), patches);
         self.hold_copy(finished);
         self.source_position = Some(source_position);
         Ok(())

@@ -1,6 +1,6 @@
 //! A decoder's catalog on its disk: one file has a whole version, and another the patches since.
 //!
-//! A frame carries its own change of the catalog, so no commit waits for these files. They are [brought up to date](Keeper::keep_up) before
+//! A frame carries its own change of the catalog, so no commit waits for these files. They are [brought up to date](SavedCatalog::keep_up) before
 //! each checkpoint of the stream, and a start adds the patches that the commit log has after that. Only a change that is too large
 //! for its frame is saved before the frame, with that frame's end. Either file may be an old one, so the
 //! result is held against the digest in the log's last frame.
@@ -29,21 +29,43 @@ const PATCH_BYTES_MIN: usize = 16 << 10;
 /// A catalog, and the position from which it holds.
 pub(super) type CatalogVersion = (Lsn, Arc<Catalog>);
 
-#[derive(Clone)]
+/// The node tells it what is in force, and the stream's checkpoints save that. It holds no version but that one,
+/// since an older one would keep columns unpacked.
 pub(super) struct SavedCatalog {
     env: Env,
     dir: PathBuf,
-    /// Those since the last whole version, each with the position from which its result holds.
-    patches: Vec<(Lsn, Bytes)>,
-    pub last: CatalogVersion,
+    /// Held while the files are written.
+    saved: Mutex<Saved>,
+    unsaved: Mutex<Unsaved>,
+}
+
+/// Each with the position from which its result holds.
+type Patches = Vec<(Lsn, Bytes)>;
+
+struct Saved {
+    /// Those since the last whole version. `None` if that [takes none](takes_patches).
+    patches: Option<Patches>,
+    /// The files have every change that the commit log has up to here.
+    through: Lsn,
+}
+
+struct Unsaved {
+    /// How far the commit log is durable, and the catalog for that place.
+    durable: CatalogVersion,
+    /// What leads there from the files' version. `None` if the whole must be written instead.
+    patches: Option<Patches>,
 }
 
 impl SavedCatalog {
-    /// Saves `first` as the only version in `dir`.
-    pub fn create(env: &Env, dir: &Path, first: CatalogVersion) -> Result<SavedCatalog, Fault> {
-        let mut saved = SavedCatalog { env: env.clone(), dir: dir.into(), patches: Vec::new(), last: first };
-        saved.write_whole(&[])?;
-        saved.write_patches().map(|()| saved)
+    /// Saves `first` as the only version in `dir`, for a commit log that ends at `end`.
+    pub fn create(env: &Env, dir: &Path, first: &CatalogVersion, end: Lsn) -> Result<SavedCatalog, Fault> {
+        write_only(env, dir, first)?;
+        let saved = Saved { patches: takes_patches(first).then(Vec::new), through: end };
+        Ok(SavedCatalog::new(env, dir, saved, Unsaved { durable: (end, first.1.clone()), patches: Some(Vec::new()) }))
+    }
+
+    fn new(env: &Env, dir: &Path, saved: Saved, unsaved: Unsaved) -> SavedCatalog {
+        SavedCatalog { env: env.clone(), dir: dir.into(), saved: saved.into(), unsaved: unsaved.into() }
     }
 
     /// Whether `dir` has a whole version. The stream of a Freshet primary has none.
@@ -51,15 +73,22 @@ impl SavedCatalog {
         Ok(control::read::<Vec<CatalogVersion>>(env, &dir.join(WHOLE_FILE))?.is_some())
     }
 
-    /// Finds the version for a commit log that ends at `end`. `None` if all are later.
-    pub fn open(env: &Env, dir: &Path, end: Lsn) -> Result<Option<SavedCatalog>, Fault> {
-        let path = dir.join(WHOLE_FILE);
+    /// Finds the version for the end of the stream, whose checkpoint says that the files were saved `through` there. `None` if all are later.
+    /// `history_digest` is the last frame's. The formats that gave none saved each version before its frame.
+    pub fn open(
+        env: &Env,
+        dir: &Path,
+        stream: &Stream,
+        through: Lsn,
+        history_digest: Option<u64>,
+    ) -> Result<Option<(SavedCatalog, Arc<Catalog>)>, Fault> {
+        let (path, end) = (dir.join(WHOLE_FILE), stream.received());
         let versions = control::read::<Vec<CatalogVersion>>(env, &path)?.ok_or_else(|| Fault::missing(&path))?;
         let mut has_later = versions.iter().any(|&(from, _)| from > end);
         let Some(mut last) = versions.into_iter().rfind(|&(from, _)| from <= end) else { return Ok(None) };
 
         let path = dir.join(PATCHES_FILE);
-        let mut patches: Vec<(Lsn, Bytes)> = match control::read(env, &path)? {
+        let mut patches: Patches = match control::read(env, &path)? {
             Some(patches) => patches,
             None if !takes_patches(&last) => Vec::new(),
             None => return Err(Fault::missing(&path)),
@@ -72,104 +101,96 @@ impl SavedCatalog {
         // Or a version whose frame was lost would come into force as the log passed it. A full disk
         // may take no other write.
         if has_later {
-            return SavedCatalog::create(env, dir, last).map(Some);
+            write_only(env, dir, &last)?;
+            patches.clear();
         }
-        Ok(Some(SavedCatalog { env: env.clone(), dir: dir.into(), patches, last }))
-    }
+        let saved = Saved { patches: takes_patches(&last).then_some(patches), through };
 
-    /// The version for the end of the commit log, whose last frame gives this digest. The files had every change up to `saved_through`.
-    pub fn replay(&self, stream: &Stream, saved_through: Lsn, history_digest: u64) -> Result<Arc<Catalog>, Fault> {
-        let (mut version, end) = (self.last.clone(), stream.received());
-        let path = self.dir.join(PATCHES_FILE);
-        let mut reader = stream.read_commits(saved_through.max(version.0).max(stream.oldest_served()))?;
-        while version.1.history_digest != history_digest {
+        let is_current = |version: &CatalogVersion| history_digest.is_none_or(|it| it == version.1.history_digest);
+        let patches = is_current(&last).then(Vec::new);
+        let mut reader = stream.read_commits(through.max(last.0).max(stream.oldest_served()))?;
+        while !is_current(&last) {
             let Some(Next::Frame(frame)) = reader.as_mut().map(|reader| reader.next(end)).transpose()? else {
                 let cause = Malformed("it does not have the catalog that goes with the commit log's end");
                 return Err(Fault::damaged(&path, 0)(cause));
             };
             for located in frame.records()? {
-                version = version_made_by(&located, &version).map_err(Fault::damaged(&path, 0))?.unwrap_or(version);
+                last = version_made_by(&located, &last).map_err(Fault::damaged(&path, 0))?.unwrap_or(last);
             }
         }
-        Ok(version.1)
+        let unsaved = Unsaved { durable: (end, last.1.clone()), patches };
+        Ok(Some((SavedCatalog::new(env, dir, saved, unsaved), last.1)))
     }
 
-    /// Adds versions after the last, durably. If that fails, it may be tried again.
-    fn extend(&mut self, mut versions: &[CatalogVersion]) -> Result<(), Fault> {
-        let patch_bytes: usize = self.patches.iter().map(|(_, patch)| patch.len()).sum();
-        if !takes_patches(&self.last) {
-            let count = versions.iter().position(takes_patches).map_or(versions.len(), |first| first + 1);
-            self.write_whole(&versions[..count])?;
-            versions = &versions[count..];
-        } else if patch_bytes > PATCH_BYTES_MIN + PATCH_BYTES_PER_TABLE * self.last.1.tables.len() {
-            self.write_whole(&[])?;
+    /// The commit log is durable so far, and has this catalog there, by way of these `patches` since the last call.
+    pub fn note_durable(&self, durable: CatalogVersion, patches: Patches) {
+        let unsaved = &mut *self.unsaved.lock();
+        if !patches.is_empty() {
+            unsaved.patches.iter_mut().for_each(|earlier| earlier.extend_from_slice(&patches));
+            unsaved.patches.take_if(|patches| are_too_many(patches, &durable.1));
         }
-        let mut extended = self.clone();
-        for version in versions {
-            extended.patches.push((version.0, catalog_patch::between(&extended.last.1, &version.1).into()));
-            extended.last = version.clone();
-        }
-        extended.write_patches().map(|()| *self = extended)
-    }
-
-    /// Writes the last version, and the `later` ones.
-    fn write_whole(&mut self, later: &[CatalogVersion]) -> Result<(), Fault> {
-        let versions = Vec::from_iter([&self.last].into_iter().chain(later));
-        control::write(&self.env, &self.dir.join(WHOLE_FILE), &versions)?;
-        self.last = later.last().unwrap_or(&self.last).clone();
-        self.patches.clear();
-        Ok(())
-    }
-
-    fn write_patches(&self) -> Result<(), Fault> {
-        control::write(&self.env, &self.dir.join(PATCHES_FILE), &self.patches)
-    }
-}
-
-/// Shares the files between the node, which says what is in force, and the stream's checkpoints, which save that.
-pub(super) struct Keeper {
-    saved: Mutex<SavedCatalog>,
-    /// How far the commit log is durable, and the catalog for that place.
-    durable: Mutex<CatalogVersion>,
-    /// The files have every change that the commit log has up to here. Written while `saved` is held.
-    saved_through: Mutex<Lsn>,
-}
-
-impl Keeper {
-    /// The files have every change up to `saved_through`.
-    pub fn new(saved: SavedCatalog, saved_through: Lsn, durable: CatalogVersion) -> Keeper {
-        Keeper { saved: saved.into(), durable: durable.into(), saved_through: saved_through.into() }
-    }
-
-    /// The commit log is durable so far, and has this catalog there.
-    pub fn note_durable(&self, durable: CatalogVersion) {
-        *self.durable.lock() = durable;
+        unsaved.durable = durable;
     }
 
     /// The position from which a start must look for patches in the commit log.
     pub fn saved_through(&self) -> Lsn {
-        *self.saved_through.lock()
+        self.saved.lock().through
     }
 
-    /// Saves the version that is in force, unless the files have it or a later one.
+    /// Saves the version that is in force, unless the files have it. If that fails, it may be tried again.
     pub fn keep_up(&self) -> Result<(), Fault> {
-        let mut saved = self.saved.lock();
-        let (end, catalog) = self.durable.lock().clone();
-        if saved.last.1.history_digest == catalog.history_digest {
-            // It may take less memory.
-            saved.last.1 = catalog;
-        } else if saved.last.0 < end {
-            saved.extend(&[(end, catalog)])?;
+        self.save(&[])
+    }
+
+    /// The same, and saves the whole of some `later` versions, whose frames are about to be appended without their patches.
+    pub fn save(&self, later: &[&CatalogVersion]) -> Result<(), Fault> {
+        let saved = &mut *self.saved.lock();
+        let (durable, new) = {
+            let unsaved = &mut *self.unsaved.lock();
+            (unsaved.durable.clone(), unsaved.patches.replace(Vec::new()))
+        };
+        let end = durable.0;
+        if !later.is_empty() || new.as_ref().is_none_or(|new| !new.is_empty()) {
+            let written = self.write(saved, durable, new, later);
+            written.inspect_err(|_| self.unsaved.lock().patches = None)?;
         }
-        *self.saved_through.lock() = end;
+        saved.through = end;
         Ok(())
     }
 
-    /// Saves all the versions of some frames that are about to be appended.
-    pub fn save_beforehand(&self, versions: &[CatalogVersion]) -> Result<(), Fault> {
-        self.keep_up()?;
-        self.saved.lock().extend(versions)
+    fn write(
+        &self,
+        saved: &mut Saved,
+        durable: CatalogVersion,
+        new: Option<Patches>,
+        later: &[&CatalogVersion],
+    ) -> Result<(), Fault> {
+        let write_patches = |patches: &Patches| control::write(&self.env, &self.dir.join(PATCHES_FILE), patches);
+        let all = saved.patches.as_deref().zip(new).map(|(old, new)| [old, &new].concat());
+        if let Some(all) = all.filter(|all| later.is_empty() && !are_too_many(all, &durable.1)) {
+            drop(durable);
+            return write_patches(&all).map(|()| saved.patches = Some(all));
+        }
+        if saved.patches.is_none() {
+            write_patches(&Vec::new())?;
+        }
+        // The patches that are left in their file are older, and so are passed over.
+        let versions = [&[&durable], later].concat();
+        control::write(&self.env, &self.dir.join(WHOLE_FILE), &versions)?;
+        saved.patches = takes_patches(versions[later.len()]).then(Vec::new);
+        Ok(())
     }
+}
+
+/// Replaces both files with one version.
+fn write_only(env: &Env, dir: &Path, version: &CatalogVersion) -> Result<(), Fault> {
+    control::write(env, &dir.join(WHOLE_FILE), &vec![version])?;
+    control::write(env, &dir.join(PATCHES_FILE), &Patches::new())
+}
+
+fn are_too_many(patches: &Patches, catalog: &Catalog) -> bool {
+    let bytes: usize = patches.iter().map(|(_, patch)| patch.len()).sum();
+    bytes > PATCH_BYTES_MIN + PATCH_BYTES_PER_TABLE * catalog.tables.len()
 }
 
 /// The version that a record of the commit log brings into force. `None` if it changes nothing, or `before` has its change.
