@@ -18,11 +18,8 @@ pub fn borders(engine: &dyn Engine, span: &Span, parts: usize) -> Result<Vec<Vec
     if parts < 2 || span.is_empty() {
         return Ok(borders);
     }
-    let mut cursor = engine.cursor(Access::Until(&span.end));
-    cursor.seek(&span.start);
-    let Some(first) = row_at(&*cursor)? else { return Ok(borders) };
-    cursor.seek_last();
-    let Some(last) = row_at(&*cursor)? else { return Ok(borders) };
+    let Some(first) = first_row(engine, span)? else { return Ok(borders) };
+    let Some(last) = row_at(&*at_end(engine, span).0)?.filter(|last| *last > first) else { return Ok(borders) };
 
     let line = Line::between(&first, &last);
     let bytes_before = |key: Vec<u8>| if key <= first { 0 } else { engine.span_bytes(&(first.clone()..key)) };
@@ -39,8 +36,8 @@ pub fn borders(engine: &dyn Engine, span: &Span, parts: usize) -> Result<Vec<Vec
                 _ => high = middle,
             }
         }
-        cursor.seek(&line.key(low));
-        borders.extend(row_at(&*cursor)?.filter(|row| row > borders.last().unwrap_or(&first)));
+        let row = first_row(engine, &(line.key(low)..span.end.clone()))?;
+        borders.extend(row.filter(|row| row > borders.last().unwrap_or(&first)));
     }
     Ok(borders)
 }
@@ -60,18 +57,33 @@ pub fn slices(engine: &dyn Engine, span: &Span, bytes: u64) -> Result<Vec<Span>,
     Ok(starts.zip(borders.iter().chain([&span.end])).map(|(start, end)| start.clone()..end.clone()).collect())
 }
 
-/// The row in which the span's last `entries` entries begin, or `None` if they take in all of it.
+/// The row in which the span's last `entries` entries begin, or a later one if those are too much to step through.
+/// `None` if they take in all of it.
 pub fn tail(engine: &dyn Engine, span: &Span, entries: usize) -> Result<Option<Vec<u8>>, Fault> {
-    let (mut cursor, mut count, mut bytes) = (engine.cursor(Access::Until(&span.end)), 0, 0);
-    cursor.seek_last();
-    while let Some((key, value)) = cursor.entry()?.filter(|(key, _)| layout::prefix_of(key) > &span.start[..]) {
+    let ((mut cursor, window), mut count, mut bytes) = (at_end(engine, span), 0, 0);
+    while let Some((key, value)) = cursor.entry()?.filter(|(key, _)| layout::prefix_of(key) > &window.start[..]) {
         (count, bytes) = (count + 1, bytes + key.len() + value.len());
         if count >= entries || bytes >= TAIL_BYTES_MAX {
             return row_at(&*cursor);
         }
         cursor.step_back();
     }
-    Ok(None)
+    Ok(Some(window.start).filter(|start| *start > span.start))
+}
+
+fn first_row(engine: &dyn Engine, span: &Span) -> Result<Option<Vec<u8>>, Fault> {
+    let end = engine.end_of_first_window(span);
+    let mut cursor = engine.cursor(Access::Until(end.as_ref().unwrap_or(&span.end)));
+    cursor.seek(&span.start);
+    row_at(&*cursor)
+}
+
+/// A cursor at the span's last entry, and the part of the span in which it leaves out nothing.
+fn at_end(engine: &dyn Engine, span: &Span) -> (Box<dyn Cursor>, Span) {
+    let window = engine.start_of_last_window(span).unwrap_or_else(|| span.start.clone())..span.end.clone();
+    let mut cursor = engine.cursor(Access::Back(&window));
+    cursor.seek_last();
+    (cursor, window)
 }
 
 fn row_at(cursor: &dyn Cursor) -> Result<Option<Vec<u8>>, Fault> {

@@ -15,6 +15,8 @@ pub struct Wanted {
     pub bounds: Vec<(usize, RangeInclusive<i64>)>,
     /// If so, the rows need not come in key order, and only `places` may be read. It pays for a large range.
     pub in_any_order: bool,
+    /// About how many of the table's bytes the query reads, in this scan and those beside it. `None` stands for all.
+    pub query_bytes: Option<u64>,
 }
 
 /// Rows, a batch at a time. No column is read until it is asked for, and then only in the rows that are kept.

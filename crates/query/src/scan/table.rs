@@ -166,7 +166,7 @@ impl StoredTable {
             places: projection.iter().copied().map(place).collect(),
             missing_bytes: projection.iter().map(|&index| self.table.columns[index].missing_bytes()).sum(),
             bounds: bounds.filter_map(|(name, bounds)| Some((place(self.table.column_index(name)?), bounds))).collect(),
-            in_any_order: false,
+            ..Wanted::default()
         }
     }
 
@@ -263,7 +263,8 @@ impl TableScan {
     pub fn in_any_order(&self) -> Option<TableScan> {
         let bytes = self.rows as u64 * COLUMN_BYTES_GUESS * self.plan.source.table.columns.len() as u64;
         let mut scan = (self.keys == ALL_KEYS || bytes >= ANY_ORDER_BYTES_MIN).then(|| self.clone())?;
-        scan.plan.by_column.as_mut()?.wanted.in_any_order = true;
+        let wanted = &mut scan.plan.by_column.as_mut()?.wanted;
+        (wanted.in_any_order, wanted.query_bytes) = (true, (self.keys != ALL_KEYS).then_some(bytes));
         Some(scan)
     }
 

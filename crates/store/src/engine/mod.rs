@@ -72,6 +72,8 @@ pub enum Access<'a> {
     Until(&'a [u8]),
     /// The same, but over so much that it should not push other blocks out of the cache.
     Bulk(&'a [u8]),
+    /// The cursor goes back from the span's end. Before the span's start it may leave out any entry.
+    Back(&'a Span),
 }
 
 pub trait Engine: Send + Sync {
@@ -106,6 +108,16 @@ pub trait Engine: Send + Sync {
 
     /// Roughly, as stored, memtables included.
     fn span_bytes(&self, span: &Span) -> u64;
+
+    /// A nearer end for a cursor that wants only the span's first rows. It spares that cursor a long run of tombstones.
+    fn end_of_first_window(&self, _span: &Span) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// A later start for a cursor that wants only the span's last rows. It is where a row begins.
+    fn start_of_last_window(&self, _span: &Span) -> Option<Vec<u8>> {
+        None
+    }
 
     fn usage(&self) -> Usage;
 

@@ -254,6 +254,8 @@ fn within<'a>(live: &'a OrdMap<Bytes, Bytes>, span: &'a Span) -> impl Iterator<I
 
 struct MapCursor {
     live: OrdMap<Bytes, Bytes>,
+    /// The cursor goes back no further.
+    start: Vec<u8>,
     /// Without one, the cursor ends with the row that it last sought.
     end: Option<Vec<u8>>,
     here: Option<(Bytes, Bytes)>,
@@ -264,8 +266,15 @@ impl MapCursor {
         let end = match access {
             Access::Row | Access::PassingRow | Access::RecentRow => None,
             Access::Until(end) | Access::Bulk(end) => Some(end.to_vec()),
+            Access::Back(span) => Some(span.end.clone()),
         };
-        MapCursor { live, end, here: None }
+        let start = if let Access::Back(span) = access { span.start.clone() } else { Vec::new() };
+        MapCursor { live, start, end, here: None }
+    }
+
+    fn last_before(&self, end: &[u8]) -> Option<(Bytes, Bytes)> {
+        let last = self.live.range::<_, [u8]>((Bound::Unbounded, Bound::Excluded(end))).next_back();
+        last.filter(|(key, _)| key[..] >= self.start[..]).map(|(key, value)| (key.clone(), value.clone()))
     }
 
     fn move_to(&mut self, from: Bound<&[u8]>, row: &[u8]) {
@@ -282,8 +291,7 @@ impl Cursor for MapCursor {
 
     fn seek_last(&mut self) {
         let end = self.end.as_deref().expect("a row's cursor has no last entry");
-        let last = self.live.range::<_, [u8]>((Bound::Unbounded, Bound::Excluded(end))).next_back();
-        self.here = last.map(|(key, value)| (key.clone(), value.clone()));
+        self.here = self.last_before(end);
     }
 
     fn step(&mut self) {
@@ -293,8 +301,7 @@ impl Cursor for MapCursor {
 
     fn step_back(&mut self) {
         let (key, _) = self.here.take().expect("only a cursor at an entry can step");
-        let before = self.live.range::<_, [u8]>((Bound::Unbounded, Bound::Excluded(&*key))).next_back();
-        self.here = before.map(|(key, value)| (key.clone(), value.clone()));
+        self.here = self.last_before(&key);
     }
 
     fn entry(&self) -> Result<Option<Entry<'_>>, Fault> {

@@ -57,6 +57,7 @@ impl MergedCursor {
     ) -> MergedCursor {
         let end = match access {
             Access::Until(end) | Access::Bulk(end) => Some(end.to_vec()),
+            Access::Back(span) => Some(span.end.clone()),
             Access::Row | Access::PassingRow | Access::RecentRow => None,
         };
         // A passing row shares too: lists of keys are read that way, and a page that is wanted only once

@@ -29,6 +29,7 @@ mod merge;
 mod piece;
 mod set;
 mod tree;
+mod window;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -37,7 +38,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
-use freshet_types::{Fault, Op, TableId};
+use freshet_types::{Fault, KeyRange, Op, TableId};
 use parking_lot::Mutex;
 
 pub use self::allowance::{Allowance, Grant, UNCHARGED_SEGMENTS};
@@ -78,13 +79,26 @@ impl Layers {
 
     /// A cursor over the engine alone, and the segments that go with what it sees.
     pub fn capture(&self, access: Access) -> (Box<dyn Cursor>, Arc<SegmentSet>) {
+        self.capture_planned(|set| (self.rows.cursor(access), set.clone()))
+    }
+
+    /// The same, for a caller whose cursor depends on the segments. `plan` opens it, and may be called again.
+    pub fn capture_planned<T>(&self, plan: impl Fn(&Arc<SegmentSet>) -> (Box<dyn Cursor>, T)) -> (Box<dyn Cursor>, T) {
         loop {
             let set = self.manifest.set();
-            let cursor = self.rows.cursor(access);
+            let planned = plan(&set);
             if Arc::ptr_eq(&set, &self.manifest.set()) {
-                return (cursor, set);
+                return planned;
             }
         }
+    }
+
+    /// The key that `find` picks from the segments within the span, as one of the engine's.
+    fn border_in(&self, span: &Span, find: fn(&PieceTree, &KeyRange, u64) -> Option<Vec<u8>>) -> Option<Vec<u8>> {
+        let (table, set) = (layout::table_of(&span.start)?, self.manifest.may_have_segments.then(|| self.manifest.set())?);
+        let pieces = Some(set.of(table)).filter(|pieces| !pieces.is_empty())?;
+        let key = find(pieces, &layout::range_of(span)?.1, self.manifest.segment_bytes)?;
+        Some([&table.0.to_be_bytes(), &key[..]].concat())
     }
 
     /// With `shown`, it passes over the segments in which that snapshot sees nothing.
@@ -147,6 +161,14 @@ impl Engine for Layers {
         let in_segments =
             layout::range_of(span).map_or(0, |(table, range)| self.manifest.set().of(table).bytes_in(&range));
         self.rows.span_bytes(span) + in_segments
+    }
+
+    fn end_of_first_window(&self, span: &Span) -> Option<Vec<u8>> {
+        self.border_in(span, window::end_of_first)
+    }
+
+    fn start_of_last_window(&self, span: &Span) -> Option<Vec<u8>> {
+        self.border_in(span, window::start_of_last)
     }
 
     fn usage(&self) -> Usage {

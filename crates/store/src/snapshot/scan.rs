@@ -10,7 +10,7 @@ use freshet_types::database::{Scan, Take};
 use freshet_types::{Fault, Lsn, Malformed, Op, SqlResult, TableId};
 
 use super::Snapshot;
-use crate::engine::{Access, Entry, STEPS_BEFORE_SEEK};
+use crate::engine::{Access, Engine, Entry, STEPS_BEFORE_SEEK};
 use crate::layout::{Span, Stored, TABLE_BYTES, Target};
 
 const PAGE_BYTES_MIN: usize = 8 << 10;
@@ -126,7 +126,9 @@ impl RowScan {
         }
         let access = if self.page_bytes < PAGE_BYTES_MAX { Access::Until } else { Access::Bulk };
         self.page_bytes = (4 * self.page_bytes).min(PAGE_BYTES_MAX);
-        let versions = &mut self.snapshot.read(access(&self.rest.end));
+        let window_end = self.snapshot.shared.engine.end_of_first_window(&self.rest);
+        let end = window_end.as_ref().unwrap_or(&self.rest.end);
+        let versions = &mut self.snapshot.read(access(end));
         versions.cursor.seek(&self.rest.start);
         let (mut target, mut visited, mut wants_more) = (Target::default(), 0, true);
         // Versions of the row above the ceiling are passed over, and so are all once one has shown.
@@ -164,7 +166,7 @@ impl RowScan {
             }
             versions.cursor.step();
         }
-        self.rest.start.clone_from(&self.rest.end);
+        self.rest.start.clone_from(end);
         self.note_visited(visited);
         Ok(wants_more)
     }

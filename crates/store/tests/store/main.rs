@@ -1,5 +1,6 @@
 //! The store through its public face, on both engines.
 
+mod amid_folds;
 mod balances;
 mod copies;
 mod counted;

@@ -171,7 +171,9 @@ pub fn scan_in_any_order(
 ) -> Option<Vec<Vec<u8>>> {
     let (ranges, mut rows) = (snapshot.column_ranges(table, range, 1 + places.len()), Vec::new());
     for range in &ranges {
-        let wanted = Wanted { places: places.to_vec(), in_any_order: true, ..Wanted::default() };
+        // Some scans are too small to build an image, and use only those that there are.
+        let query_bytes = (places.len() == 3).then_some(0);
+        let wanted = Wanted { places: places.to_vec(), in_any_order: true, query_bytes, ..Wanted::default() };
         let mut scan = snapshot.scan_columns(table, range, &wanted);
         while let Some(count) = scan.advance(1 + rows.len() % 200).unwrap() {
             let columns = Vec::from_iter(places.iter().map(|&place| scan.read(place).unwrap()));

@@ -50,6 +50,11 @@ pub fn open(owner: Owner, access: Access) -> Box<dyn Cursor> {
             options.set_iterate_upper_bound(end);
             options.fill_cache(matches!(access, Access::Until(_)));
         }
+        Access::Back(span) => {
+            options.set_total_order_seek(true);
+            options.set_iterate_lower_bound(&span.start[..]);
+            options.set_iterate_upper_bound(&span.end[..]);
+        }
     }
     let raw = Raw::new(owner, |(db, _)| db.raw_iterator_opt(options));
     Box::new(RocksCursor { raw, wide: None, is_recent: matches!(access, Access::RecentRow) })

@@ -41,7 +41,7 @@ use self::source::Source;
 pub use self::unordered::UnorderedColumns;
 use super::Snapshot;
 use crate::engine::Access;
-use crate::segments::{Grant, UNCHARGED_SEGMENTS};
+use crate::segments::{Grant, Piece, UNCHARGED_SEGMENTS};
 use crate::{layout, split};
 
 /// About what the strings of a batch may weigh.
@@ -110,31 +110,22 @@ impl SnapshotColumns {
     fn begin_stretch(&mut self) -> Result<Picker, Fault> {
         let (snapshot, table) = (&self.batch.snapshot, self.batch.table);
         let transactions = snapshot.shared.visibility.transactions.load();
-        let access = if snapshot.is_counting { Access::Bulk } else { Access::Until };
-        let (cursor, set) = snapshot.shared.engine.capture(access(&layout::span(table, &self.rest).end));
-        let mut stretch = self.rest.clone();
-        let mut pieces = Vec::new();
-        for piece in set.of(table).forward(&self.rest, |it| it.may_show(&transactions, snapshot.pin.lsn)) {
-            if piece.from > stretch.start {
-                stretch.end = Some(piece.from.clone());
-                break;
-            }
-            pieces.push(piece);
-        }
+        let engine = &snapshot.shared.engine;
+        let (cursor, (mut stretch, pieces)) = engine.capture_planned(|set| {
+            let shown = set.of(table).forward(&self.rest, |it| it.may_show(&transactions, snapshot.pin.lsn));
+            let (stretch, pieces) = first_stretch(&self.rest, shown);
+            // With a later end, each stretch would step over all the tombstones that a fold has left before that.
+            let end = layout::span(table, &stretch).end;
+            let access = if snapshot.is_counting { Access::Bulk } else { Access::Until };
+            (engine.rows.cursor(access(&end)), (stretch, pieces))
+        });
         self.grants.clear();
         for piece in pieces.iter().skip(UNCHARGED_SEGMENTS) {
-            let Some(grant) =
-                snapshot.shared.engine.manifest.pages.take(piece.segment.scan_bytes(&self.wanted.places)?)
-            else {
+            let Some(grant) = engine.manifest.pages.take(piece.segment.scan_bytes(&self.wanted.places)?) else {
                 drop(cursor);
                 return self.begin_stretch_by_row();
             };
             self.grants.push(grant);
-        }
-        // Neighbours often overlap by a few keys, and only those need merging.
-        if (2..=REMEMBERED_SOURCES_MAX).contains(&pieces.len()) {
-            let first_end = pieces.iter().map(|piece| piece.last_key()).min().and_then(key::successor);
-            stretch.end = stretch.end.into_iter().chain(first_end).min();
         }
         self.delta.read(snapshot, table, (transactions.clone(), cursor), &mut stretch)?;
         leave(&mut self.rest, &stretch);
@@ -196,6 +187,24 @@ impl SnapshotColumns {
         }
         Ok(picks)
     }
+}
+
+/// The first stretch of `rest`, and the pieces that lie over it. `shown` are those that overlap `rest`, in order.
+fn first_stretch(rest: &KeyRange, shown: impl Iterator<Item = Arc<Piece>>) -> (KeyRange, Vec<Arc<Piece>>) {
+    let (mut stretch, mut pieces) = (rest.clone(), Vec::new());
+    for piece in shown {
+        if piece.from > stretch.start {
+            stretch.end = Some(piece.from.clone());
+            break;
+        }
+        pieces.push(piece);
+    }
+    // Neighbours often overlap by a few keys, and only those need merging.
+    if (2..=REMEMBERED_SOURCES_MAX).contains(&pieces.len()) {
+        let first_end = pieces.iter().map(|piece| piece.last_key()).min().and_then(key::successor);
+        stretch.end = stretch.end.into_iter().chain(first_end).min();
+    }
+    (stretch, pieces)
 }
 
 /// How many rows a batch may have, if the wanted strings of one weigh `row_bytes`.

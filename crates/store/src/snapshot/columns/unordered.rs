@@ -91,7 +91,7 @@ impl UnorderedColumns {
         let region = self.marks.region(index);
         let start = Some(&self.range.start).filter(|start| **start > region.range.start).cloned();
         let end = self.range.end.clone().filter(|end| region.range.contains(end));
-        match region.image(&self.marks, &self.snapshot, &self.wanted.places) {
+        match region.image(&self.marks, &self.snapshot, &self.wanted) {
             Some(image) => self.region = Some(OpenRegion { image, start, end, begun: 0 }),
             None => {
                 let whole = region.range.clone();

@@ -17,6 +17,7 @@
 //! - An image has exactly the region's rows at its commit, each once. It keeps its segments' files, so no fold makes it wrong.
 //! - A commit reaches the logs before it is published. A large one only makes them incomplete, and the images are built again.
 //! - All of it is derived, and only in memory. A reader that can have no image merges by key instead.
+//! - A query that reads a small part of a region neither builds its image nor waits for that.
 
 mod image;
 mod marker;

@@ -1,8 +1,11 @@
 //! A range of a table's keys: its images, and the log of the changes since the newest.
 
+use std::cell::LazyCell;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
+use freshet_types::columnar::Wanted;
 use freshet_types::database::View;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Change, KeyRange, Lsn, Op};
@@ -26,6 +29,10 @@ const BUILDS_FOR_A_READER: u32 = 3;
 const TICKS_BETWEEN_BUILDS: u64 = 20;
 /// For so many ticks after a refusal, nobody tries again.
 const TICKS_AFTER_REFUSAL: u32 = 300;
+/// A reader builds no image of more than this many times what its query reads.
+const BUILT_FOR_A_BYTE_READ: u64 = 2;
+/// About how long an advance of an image takes. A reader that would not build one waits only so long for it.
+const ADVANCE_WAIT: Duration = Duration::from_millis(2);
 
 pub struct Region {
     pub range: KeyRange,
@@ -132,15 +139,20 @@ impl Region {
         self.log.lock().miss(at);
     }
 
-    /// The image at `snapshot`, whose held rows have `places`. It is built if need be.
-    pub fn image(&self, marks: &TableMarks, snapshot: &Snapshot, places: &[usize]) -> Option<Arc<Image>> {
-        let images = &mut *self.images.lock();
+    /// The image at `snapshot`, whose held rows have the wanted places. It is built if need be, but only for a query that
+    /// reads about as much as the region has. Any other leaves that to the marker, and waits for no build.
+    pub fn image(&self, marks: &TableMarks, snapshot: &Snapshot, wanted: &Wanted) -> Option<Arc<Image>> {
+        let may_build = LazyCell::new(|| {
+            let covers = |bytes: u64| bytes * BUILT_FOR_A_BYTE_READ >= snapshot.estimate_bytes(marks.table, &self.range);
+            wanted.query_bytes.is_none_or(covers)
+        });
+        let images = &mut *self.images.try_lock_for(ADVANCE_WAIT).or_else(|| may_build.then(|| self.images.lock()))?;
         images.builds_left = BUILDS_FOR_A_READER;
         if images.refused_ticks_left > 0 {
             return None;
         }
-        let known = self.advance(images, marks, snapshot).map(|image| image.filter(|image| image.has_places(places)));
-        let image = known.transpose().unwrap_or_else(|| self.build(images, marks, snapshot));
+        let known = self.advance(images, marks, snapshot).map(|image| image.filter(|it| it.has_places(&wanted.places)));
+        let image = known.transpose().or_else(|| may_build.then(|| self.build(images, marks, snapshot)))?;
         image.inspect_err(|Refused| self.refuse(images)).ok()
     }
 
@@ -163,7 +175,9 @@ impl Region {
             log.is_kept = true;
             (log.complete_after, log.changes.rows.count())
         };
-        let can_advance = images.newest.as_ref().is_some_and(|newest| newest.lsn >= complete_after);
+        // An image that lacks a place is of no use to the small queries that want it, and those build none.
+        let serves = |image: &Arc<Image>| image.lsn >= complete_after && image.has_places(&marks.places.lock());
+        let can_advance = images.newest.as_ref().is_some_and(serves);
         if !can_advance && images.builds_left == 0 {
             images.newest = None;
             self.log.lock().give_up();
