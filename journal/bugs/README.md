@@ -59,6 +59,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Rows were lost if a load cleared `indisunique`, or `indisvalid` together with `indisready`](index-switched-off-by-other-flags-loses-rows.md)
 - Fixed: [A job was lost when another was resumed](job-is-lost-when-another-resumes.md)
 - Fixed: [A replica removed kept copies for room, and gave up a store that it could not keep](kept-copies-are-removed-for-room.md)
+- Fixed: [A kept copy lacked a table whose copy the replica had shown, and not yet synced](kept-copy-lacks-a-copy-that-was-not-synced.md)
 - Fixed: [A kept copy lacked a table whose copy had ended just before the replica crashed](kept-copy-lacks-a-table-copied-before-a-crash.md)
 - Fixed: [A kept copy lacked commits that the replica had shown before a crash](kept-copy-lacks-commits-shown-before-a-crash.md)
 - Fixed: [A kept copy refused a table that the source had been altering](kept-copy-refuses-a-table-that-was-being-altered.md)
@@ -72,6 +73,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A voter without `--voters` forked its group, on a disk from when it was alone or on an empty one with `--init`](lone-era-disk-forks-the-group.md)
 - Fixed: [A lone voter took a damaged or missing end of its WAL for a torn write](lone-voter-drops-a-damaged-tail.md)
 - Fixed: [A lone voter on an old disk took writes though its decoders were ahead](lone-voter-on-an-old-disk-answers.md)
+- Fixed: [With `pgoutput`, what the sender lost beside a migration that left no trace stayed lost](losses-that-no-rule-sees-stayed-for-good.md)
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](malformed-copy-input-is-loaded.md)
 - Fixed: [With `pgoutput` before 15.15, 16.11 and 17.7, rows that `MERGE` deleted could stay](merge-deletes-rows-that-have-no-identity.md)
 - Fixed: [Behind an address that moved, the decoder stayed with the old primary, and mixed the two servers](moved-address-leaves-decoder-on-old-primary.md)
@@ -363,6 +365,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
 - Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](replica-goes-back-to-the-old-primary.md)
 - Fixed: [With `pgoutput`, a replica showed a commit of whose record the standby had only half](replica-shows-a-commit-of-which-the-standby-has-half.md)
+- **Open:** [A replica that starts may lack the commits of a standby that was promoted out of the decoder's reach](replica-starts-beside-a-silent-successor.md)
 - Fixed: [A replica that waited for room, with no transaction open, heard of no restore](replica-that-waits-for-room-hears-nothing.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](replicas-go-back-when-the-followed-standby-is-down.md)
 - Fixed: [A report is refused if its view reads a table whose every column is excluded](report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
@@ -845,7 +848,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Some statements ignore `statement_timeout` and `pg_terminate_backend`](statements-that-cannot-be-stopped.md)
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
-- **Open:** [With `pgoutput`, a table may not answer while overlapping jobs roll back savepoints beside its repeated migrations](table-starves-beside-overlapping-jobs-and-migrations.md)
+- Fixed: [With `pgoutput`, a table did not answer while overlapping jobs rolled back savepoints beside its repeated migrations](table-starves-beside-overlapping-jobs-and-migrations.md)
 - Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
 - **Open:** [With `pgoutput`, a table whose writers take turns with `LOCK TABLE` is never published](table-whose-writers-take-turns-is-never-published.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
@@ -853,6 +856,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
 - Fixed: [transaction_timeout spared a client that read no replies](transaction-timeout-spares-a-stalled-pipeline.md)
 - Fixed: [A voter that was restored again was stopped by a decoder of the first restore](twice-restored-voter-stops-for-its-decoder.md)
+- Fixed: [Two decoders ousted each other for ever at one long step](two-decoders-oust-each-other-at-a-long-step.md)
 - Fixed: [An answer that could not be read back from its file went on from the wrong place](unread-piece-of-an-answer-ends-the-node.md)
 - Fixed: [From 18, a `NOT NULL` that was `NOT VALID` made an index the key, and set its table aside](unvalidated-not-null-sets-a-table-aside.md)
 - Fixed: [An `UPDATE` of keys could be in a deadlock that PostgreSQL would not have](update-of-keys-deadlocks-over-a-later-row.md)
@@ -919,10 +923,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A resumed job was read from its start if an older one had just ended](job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A job with a savepoint for each long value is not streamed](job-of-savepoints-and-long-values-is-not-streamed.md)
 - Fixed: [A job that the slot had outrun, and that could not resume, cost a copy of all tables](job-that-cannot-resume-costs-a-copy-of-all.md)
+- Fixed: [With `pgoutput`, a job that made and loaded many partitions held up all commits](job-that-makes-many-partitions-holds-up-all-commits.md)
 - Fixed: [A job that truncated a table often overran the primary's memory](job-that-truncates-often-overruns-the-primary.md)
 - Fixed: [A job that truncated a table often overran a replica's memory](job-that-truncates-often-overruns-the-replica.md)
 - Fixed: [A job, and every commit after it, waits behind the copy of another table](job-waits-behind-another-tables-copy.md)
 - Fixed: [A job that updates one row many times is held whole in a replica's memory](job-with-a-hot-row-exceeds-replica-memory.md)
+- Fixed: [Jobs that wrote many tables took the decoder over its budget](jobs-that-write-many-tables-overrun-the-decoder.md)
 - **Open:** [A join that gives rows of 100 kB can take the smallest replica just over its budget](join-of-long-rows-can-pass-the-least-budget.md)
 - Fixed: [A join gathered thousands of long rows if they followed short ones](joins-gather-long-rows-that-follow-short-ones.md)
 - Fixed: [A label that was renamed back cost a copy](label-renamed-back-costs-a-copy.md)
@@ -965,6 +971,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Prepared calls kept their functions outside the budget](prepared-calls-keep-their-functions-outside-the-budget.md)
 - Fixed: [Prepared `SELECT *` statements overran the budget](prepared-select-star-overruns-the-budget.md)
 - Fixed: [A primary goes far over `--memory` with a few ordinary sessions](primary-memory-outside-the-budget.md)
+- Fixed: [A purge beside many open jobs held up all commits](purge-beside-open-jobs-holds-up-commits.md)
 - Fixed: [Quoting a text again and again took memory without bound](quoting-again-and-again-has-no-bound.md)
 - Fixed: [`RAISE` built its message outside the budget](raise-builds-its-message-outside-the-budget.md)
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](ranges-of-a-copy-overrun-a-thin-link.md)
@@ -980,6 +987,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](replica-that-catches-up-with-wide-rows-exceeds-memory.md)
 - Fixed: [Reports after many jobs with random keys can take a replica over its least budget](reports-over-many-jobs-can-pass-the-least-budget.md)
 - Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](reports-that-lengthen-rows-exceed-memory.md)
+- Fixed: [Behind a standby, a restart beside open transactions reconnected without end](restart-behind-a-standby-reconnects-without-end.md)
 - Fixed: [A restart dropped the jobs whose bookmarks exceeded one share of the budget](restart-drops-bookmarks-beyond-one-share.md)
 - Fixed: [With text in a key, commits after a restart of the source wait until all its collations and time zones have been read](restart-waits-for-all-collations-and-zones.md)
 - Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](retained-spools-exceed-decoder-memory.md)
@@ -987,10 +995,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row stayed too large after its long column was dropped](row-stays-too-large-after-its-column-is-dropped.md)
 - **Open:** [A lock on a table that is a column's type holds up all commits](row-type-makes-commits-wait-for-a-lock.md)
 - Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](rows-computed-in-whole-batches-exceed-memory.md)
+- Fixed: [Rows under an outer savepoint held up all commits](rows-under-an-outer-savepoint-hold-up-commits.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](set-tablespace-after-a-load-costs-a-copy.md)
+- Fixed: [A short query was planned as a report if its table's count ended meanwhile](short-query-becomes-a-report-as-a-count-ends.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
 - Fixed: [The slot moved to a bookmark that the standby decoder did not have yet](slot-passes-a-bookmark-that-the-standby-lacks.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](slow-standby-makes-commits-wait-for-an-open-job.md)
+- Fixed: [A slow sync on the source made the active decoder doubt its slot](slow-sync-on-the-source-ends-the-hold.md)
 - Fixed: [A job that writes many tables, or is slow, makes a replica grow with its small segments](small-segments-of-an-open-job.md)
 - Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](some-sorts-do-not-spill.md)
 - Fixed: [A large sort by long text could fail where it ought to spill](sort-of-long-text-runs-out-of-memory.md)
