@@ -95,7 +95,8 @@ impl Layers {
 
     /// The key that `find` picks from the segments within the span, as one of the engine's.
     fn border_in(&self, span: &Span, find: fn(&PieceTree, &KeyRange, u64) -> Option<Vec<u8>>) -> Option<Vec<u8>> {
-        let (table, set) = (layout::table_of(&span.start)?, self.manifest.may_have_segments.then(|| self.manifest.set())?);
+        let (table, set) =
+            (layout::table_of(&span.start)?, self.manifest.may_have_segments.then(|| self.manifest.set())?);
         let pieces = Some(set.of(table)).filter(|pieces| !pieces.is_empty())?;
         let key = find(pieces, &layout::range_of(span)?.1, self.manifest.segment_bytes)?;
         Some([&table.0.to_be_bytes(), &key[..]].concat())

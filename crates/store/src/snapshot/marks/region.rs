@@ -143,7 +143,8 @@ impl Region {
     /// reads about as much as the region has. Any other leaves that to the marker, and waits for no build.
     pub fn image(&self, marks: &TableMarks, snapshot: &Snapshot, wanted: &Wanted) -> Option<Arc<Image>> {
         let may_build = LazyCell::new(|| {
-            let covers = |bytes: u64| bytes * BUILT_FOR_A_BYTE_READ >= snapshot.estimate_bytes(marks.table, &self.range);
+            let covers =
+                |bytes: u64| bytes * BUILT_FOR_A_BYTE_READ >= snapshot.estimate_bytes(marks.table, &self.range);
             wanted.query_bytes.is_none_or(covers)
         });
         let images = &mut *self.images.try_lock_for(ADVANCE_WAIT).or_else(|| may_build.then(|| self.images.lock()))?;
