@@ -17,10 +17,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::attribute::Attribute;
+use super::compression;
 use super::pgoutput::SourceXid;
 use super::types::SourceType;
 
-const ZSTD_LEVEL: i32 = 1;
 /// Far more than 1,600 columns take, each with the longest default that is read.
 const PLAIN_BYTES_MAX: usize = 256 << 20;
 
@@ -92,7 +92,7 @@ impl Columns {
 
 impl Packed {
     fn untyped(&self) -> Option<Plain> {
-        let plain = zstd::bulk::decompress(&self.compressed, self.plain_bytes.min(PLAIN_BYTES_MAX)).ok()?;
+        let plain = compression::decompress(&self.compressed, self.plain_bytes.min(PLAIN_BYTES_MAX))?;
         Format::CATALOG_COLUMNS.decode(&plain)
     }
 
@@ -133,7 +133,7 @@ impl From<Vec<Attribute>> for Columns {
             (index, column)
         };
         let plain = Format::CATALOG_COLUMNS.encode(&Plain::from_iter(columns.into_iter().map(untyped)));
-        let compressed = zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("compression into memory")[..].into();
+        let compressed = compression::compress(&plain)[..].into();
         Packed { plain_bytes: plain.len(), compressed, typings, has_excluded }.shared()
     }
 }

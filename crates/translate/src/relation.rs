@@ -17,7 +17,6 @@ use super::layout::{Caution, Layout, SentColumn};
 use super::pgoutput::{Description, Oid};
 use super::schema::{ColumnNumber, TableSchema};
 
-const ZSTD_LEVEL: i32 = 1;
 /// About what a codec takes for each column.
 pub(super) const COLUMN_BYTES: usize = 80;
 
@@ -126,12 +125,12 @@ impl RowReader {
 impl Packed {
     fn of<T: Serialize>(value: &T) -> Packed {
         let plain = postcard::to_stdvec(value).expect("it is plain data");
-        let compressed = zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("compression into memory").into();
+        let compressed = crate::compression::compress(&plain).into();
         Packed { plain_bytes: plain.len(), compressed }
     }
 
     fn unpack<T: DeserializeOwned>(&self) -> T {
-        let plain = zstd::bulk::decompress(&self.compressed, self.plain_bytes).expect("it was packed here");
+        let plain = crate::compression::decompress(&self.compressed, self.plain_bytes).expect("it was packed here");
         postcard::from_bytes(&plain).expect("it was packed here")
     }
 }

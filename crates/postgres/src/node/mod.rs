@@ -258,7 +258,8 @@ impl FrontEnd for Node {
         };
         status.disk.source_retained_bytes = followed.is_none().then(|| self.status.slot.retained_bytes.load(Relaxed));
         if followed.is_none() {
-            let tables = &self.released.borrow().catalog.tables;
+            // Every frame takes that lock, so the tables are not gone through under it.
+            let tables = self.released.borrow().catalog.tables.clone();
             let troubled = tables.values().filter(|table| table.state() != TableState::Streaming);
             status.mirror = self.status.mirror.lines();
             status.tables = troubled.map(|table| (table.schema.name(), table.state())).collect();

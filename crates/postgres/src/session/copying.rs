@@ -1,15 +1,19 @@
 //! Begins a stream, or begins it afresh: makes the publication and the slot, and lists the tables. It reads no row. Every
 //! table then awaits [its copy](super::table_copies), which runs beside the stream.
 
+use std::convert::Infallible;
 use std::pin::pin;
 
+use freshet_env::Priority;
 use freshet_translate::judge::Precedent;
+use freshet_translate::pgoutput::Oid;
 use freshet_translate::protections::kept_off_among;
 use freshet_translate::{Catalog, Sequencer};
 use freshet_types::Restart;
 use freshet_types::settings::DatabaseSettings;
 use futures::FutureExt;
 use futures::future::maybe_done;
+use tokio::sync::oneshot;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
@@ -21,7 +25,7 @@ use crate::copy::new_slot;
 use crate::history::{self, landmark};
 use crate::slot::ownership::Witness;
 use crate::slot::{Slot, claim};
-use crate::{Interruption, Result, preflight, publication};
+use crate::{Interruption, Result, Source, preflight, publication};
 
 /// SQL for the first id that no transaction has yet. A snapshot knows only the latest that has ended.
 const NEXT_XID: &str =
@@ -87,20 +91,21 @@ pub(super) async fn begin(
     log.commit_catalog();
     outlet.send(log).await?;
     let witness = Witness::of(&log.catalog().choices);
-    // Its readings are not needed yet, but a table that loses its key must leave the publication at once.
-    let unread = Mailbox::default();
-    let polling = async {
-        let (connection, known) =
-            (PollerConnection::open(source, publication).await?, Catalog { publication, ..Catalog::default() });
-        let poller = CatalogPoller::start(source, connection, &known, &unread).await?;
-        unread.readings.lock().changes.clear();
-        poller.run().await
-    };
+    let (fail, failed) = oneshot::channel();
+    let polled = source.clone();
+    // It has a thread of its own, since either reading of a large catalog would leave the other's answer unread for too long.
+    let poller = session.env.spawn("first poller", Priority::Normal, async move {
+        let Err(interruption) = poll_unread(&polled, publication).await;
+        let _ = fail.send(interruption);
+        Ok(())
+    });
     let making = async {
-        tokio::select! {
+        let begun = tokio::select! {
             begun = make_slot(session, slot, log, outlet, settings) => begun,
-            Err(interruption) = polling => Err(interruption),
-        }
+            Ok(interruption) = failed => Err(interruption),
+        };
+        poller.stop().await;
+        begun
     };
     let (begun, next_connection) = tokio::join!(making, PollerConnection::open(source, publication));
     if let Err(Interruption::Setup(_)) = begun {
@@ -111,6 +116,14 @@ pub(super) async fn begin(
         claim::show_first_copy(&mut slot.connection, &session.source, false).await?;
     }
     next_connection
+}
+
+/// No reading is needed yet, but a table that loses its key must leave the publication at once.
+async fn poll_unread(source: &Source, publication: Oid) -> Result<Infallible> {
+    let (connection, unread) = (PollerConnection::open(source, publication).await?, Mailbox::default());
+    let poller = CatalogPoller::start(source, connection, &Catalog { publication, ..Catalog::default() }, &unread).await?;
+    unread.readings.lock().changes.clear();
+    poller.run().await
 }
 
 async fn make_slot(

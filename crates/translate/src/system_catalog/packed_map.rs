@@ -1,16 +1,20 @@
 //! A sorted map that keeps its entries in small compressed pages.
 //!
 //! Neighbouring catalog rows are much alike, so they take a third of their packed size or less, and
-//! no allocation each. A look-up costs one page's decompression, about a microsecond.
+//! no allocation each. A look-up costs one page's decompression, about a microsecond, unless its thread has just read that page.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::compression;
 
 /// A page is split when it has grown to twice this, before compression.
 const PAGE_BYTES: usize = 2 << 10;
@@ -18,7 +22,8 @@ const PAGE_BYTES: usize = 2 << 10;
 const PAGE_OVERHEAD_BYTES: usize = 128;
 /// So much of a key tells its catalog and its object.
 const OBJECT_BYTES: usize = 5;
-const ZSTD_LEVEL: i32 = 1;
+/// A table's rows lie in about a dozen pages, and the next table's mostly in the same.
+const PAGES_REMEMBERED: usize = 32;
 /// A piece has this many pages on average, and at most so many bytes and one page.
 const PIECE_PAGES: u64 = 256;
 const PIECE_BYTES_MAX: usize = 2 << 20;
@@ -47,7 +52,7 @@ impl PackedMap {
     pub fn scan(&self, keys: RangeInclusive<Key>, mut visit: impl FnMut(Key, &[u8])) {
         let first = self.page_of(keys.start()).unwrap_or(*keys.start());
         for (_, page) in self.pages.range(first..=*keys.end()) {
-            let page = decompress(page);
+            let page = read(page);
             let from_start = entries(&page).skip_while(|(key, _)| key < keys.start());
             from_start.take_while(|(key, _)| key <= keys.end()).for_each(|(key, value)| visit(key, value));
         }
@@ -126,11 +131,26 @@ impl PackedMap {
 fn compress(plain: &[u8], is_full: bool) -> Vec<u8> {
     let is_of_one_object = is_full && entries(plain).all(|(key, _)| plain.starts_with(&key[..OBJECT_BYTES]));
     let mut page = match is_of_one_object {
-        true => zstd::bulk::compress(plain, ZSTD_LEVEL).expect("compression into memory"),
+        true => compression::compress(plain),
         false => lz4_flex::block::compress_prepend_size(plain),
     };
     page.push(is_of_one_object.into());
     page
+}
+
+/// A page's entries. No page is ever changed, and one that is remembered is not freed, so its address identifies it.
+fn read(page: &Arc<[u8]>) -> Rc<[u8]> {
+    type Remembered = (Arc<[u8]>, Rc<[u8]>);
+    thread_local!(static LATEST_FIRST: RefCell<VecDeque<Remembered>> = RefCell::default());
+    LATEST_FIRST.with_borrow_mut(|pages| {
+        let known = pages.iter().position(|(it, _)| Arc::ptr_eq(it, page)).and_then(|place| pages.remove(place));
+        let (page, plain) = known.unwrap_or_else(|| (page.clone(), decompress(page).into()));
+        if plain.len() <= 2 * PAGE_BYTES {
+            pages.truncate(PAGES_REMEMBERED - 1);
+            pages.push_front((page, plain.clone()));
+        }
+        plain
+    })
 }
 
 fn decompress(page: &[u8]) -> Vec<u8> {
@@ -138,7 +158,7 @@ fn decompress(page: &[u8]) -> Vec<u8> {
         (0, page) => lz4_flex::block::decompress_size_prepended(page).ok(),
         (_, page) => {
             let bytes = zstd::zstd_safe::get_frame_content_size(page).ok().flatten();
-            bytes.and_then(|bytes| zstd::bulk::decompress(page, bytes as usize).ok())
+            bytes.and_then(|bytes| compression::decompress(page, bytes as usize))
         }
     };
     plain.expect("it was compressed here")
