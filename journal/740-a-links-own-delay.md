@@ -43,5 +43,5 @@ Small commits' p99 on a real thin link was not measured again.
 
 ## Left
 
-A replica now leaves a decoder whose open jobs are 5 s behind another upstream's. It still stays with a replica that relays them late:
-if that one's link is full, all of its followers would crowd the same link.
+A replica now leaves a decoder whose open jobs are 5 s behind another upstream's. It leaves a replica that relays them late
+[on trial](812-leaving-a-relay-that-starves-jobs.md).

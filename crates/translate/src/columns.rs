@@ -9,7 +9,7 @@ use std::ops::Deref;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
-use freshet_types::Format;
+use freshet_types::{Format, compression};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::de::Error;
@@ -17,7 +17,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::attribute::Attribute;
-use super::compression;
 use super::pgoutput::SourceXid;
 use super::types::SourceType;
 

@@ -125,12 +125,13 @@ impl RowReader {
 impl Packed {
     fn of<T: Serialize>(value: &T) -> Packed {
         let plain = postcard::to_stdvec(value).expect("it is plain data");
-        let compressed = crate::compression::compress(&plain).into();
+        let compressed = freshet_types::compression::compress(&plain).into();
         Packed { plain_bytes: plain.len(), compressed }
     }
 
     fn unpack<T: DeserializeOwned>(&self) -> T {
-        let plain = crate::compression::decompress(&self.compressed, self.plain_bytes).expect("it was packed here");
+        let plain =
+            freshet_types::compression::decompress(&self.compressed, self.plain_bytes).expect("it was packed here");
         postcard::from_bytes(&plain).expect("it was packed here")
     }
 }

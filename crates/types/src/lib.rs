@@ -11,6 +11,7 @@ pub mod change;
 pub mod choices;
 pub mod columnar;
 pub mod comparison;
+pub mod compression;
 pub mod copy;
 mod crc;
 pub mod database;

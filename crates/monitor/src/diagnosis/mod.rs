@@ -13,6 +13,8 @@ use crate::text::size;
 const WAITING_THREADS_MIN: f64 = 0.4;
 /// and takes longer than the work itself.
 const WAITING_SHARE_MIN: f64 = 0.5;
+/// A node whose receiving threads run this much of the time is not waiting for its link.
+const BUSY_THREADS_MIN: f64 = 0.8;
 const STALLED_SHARE_MIN: f64 = 0.25;
 /// With less, the store spends most of its effort on merging small files. The default budget gives twice as much.
 const MEMTABLE_BYTES_MIN: u64 = 12 << 20;
@@ -80,6 +82,7 @@ fn inbound_limit(status: &NodeStatus, upstream: Option<&NodeStatus>) -> Option<L
         }
         // PostgreSQL sends no status reports, so a slow one cannot be told from a thin link.
         _ if status.disk.source_retained_bytes.is_some() => None,
+        _ if status.pressure.receiving.running >= BUSY_THREADS_MIN => Some(Limit::Volume),
         _ => Some(Limit::Link),
     }
 }

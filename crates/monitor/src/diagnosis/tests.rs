@@ -77,6 +77,8 @@ fn what_has_not_arrived_is_held_up_by_the_upstream_the_receiver_or_else_the_link
     let mut status = late();
     status.pressure.storing = STARVED;
     assert_blames(status.clone(), well(), Limit::Link, &[]);
+    status.pressure.receiving = AT_WORK;
+    assert_blames(status.clone(), well(), Limit::Volume, &["full speed"]);
     status.pressure.receiving = STARVED;
     assert_blames(status, well(), Limit::Processor, &[]);
 }

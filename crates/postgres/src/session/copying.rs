@@ -121,7 +121,8 @@ pub(super) async fn begin(
 /// No reading is needed yet, but a table that loses its key must leave the publication at once.
 async fn poll_unread(source: &Source, publication: Oid) -> Result<Infallible> {
     let (connection, unread) = (PollerConnection::open(source, publication).await?, Mailbox::default());
-    let poller = CatalogPoller::start(source, connection, &Catalog { publication, ..Catalog::default() }, &unread).await?;
+    let poller =
+        CatalogPoller::start(source, connection, &Catalog { publication, ..Catalog::default() }, &unread).await?;
     unread.readings.lock().changes.clear();
     poller.run().await
 }

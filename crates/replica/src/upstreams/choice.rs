@@ -98,7 +98,9 @@ impl Choice {
             Some((current, since)) => self.better_than(current, since).or_else(|| self.return_from(current))?,
         };
         let left = self.current.replace((to, self.own.now));
-        Some(Switch { to, why: left.map_or("", |(left, _)| self.upstreams[left].grade(&self.own).reason_to_leave()) })
+        let why = left.map_or("", |(left, _)| self.upstreams[left].grade(&self.own).reason_to_leave());
+        self.upstreams.iter_mut().for_each(|upstream| upstream.note_switch(self.own.now));
+        Some(Switch { to, why })
     }
 
     /// The replicas through which we get the stream, ourselves first.

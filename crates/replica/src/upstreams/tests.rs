@@ -22,6 +22,8 @@ struct Upstream {
     /// How far it stays behind at best.
     distance: u64,
     lacks_spools: bool,
+    /// Its spools reach us no faster than they reach the first upstream.
+    shares_full_link: bool,
 }
 
 fn decoder() -> Upstream {
@@ -83,9 +85,10 @@ impl Story {
                 self.needs_base_backup |= self.choice.on_lanes_broken(true);
                 self.current = None;
             }
-            Some(Upstream { is_silent: false, report, .. }) => {
+            Some(Upstream { is_silent: false, report, shares_full_link, .. }) => {
                 self.ours.commits = self.ours.commits.max(report.commits);
-                self.ours.spools = self.ours.spools.max(report.spools);
+                let feeder = if *shares_full_link { &self.upstreams[0].report } else { report };
+                self.ours.spools = self.ours.spools.max(feeder.spools);
             }
             _ => {}
         }
@@ -156,12 +159,20 @@ fn there_is_no_return_to_an_upstream_that_has_the_commits_but_not_yet_the_spools
 }
 
 #[test]
-fn a_decoder_that_starves_its_jobs_is_left_but_not_a_relay_whose_link_we_would_share() {
-    for (upstream, turns) in [(decoder(), vec![1]), (replica(), vec![])] {
+fn an_upstream_that_starves_its_jobs_is_left() {
+    for upstream in [decoder(), replica()] {
         let mut story = Story::settled(&[upstream, decoder()]);
         story.upstreams[0].lacks_spools = true;
-        assert_eq!((story.turns_in(4500), story.turns_in(60_000)), (vec![], turns));
+        assert_eq!((story.turns_in(4500), story.turns_in(60_000)), (vec![], vec![1]));
     }
+}
+
+#[test]
+fn a_relay_whose_full_link_we_would_share_is_left_only_on_trial_and_ever_more_seldom() {
+    let mut story = Story::settled(&[replica(), Upstream { shares_full_link: true, ..decoder() }]);
+    story.upstreams[0].lacks_spools = true;
+    assert_eq!([15_000, 25_000, 35_000].map(|time| story.turns_in(time)), [vec![1, 0], vec![1, 0], vec![]]);
+    assert_eq!(story.turns_in(1_000_000), [1, 0, 1, 0]);
 }
 
 #[test]

@@ -22,6 +22,10 @@ const OUTAGE_CREDIT_MAX: Duration = Duration::from_secs(5);
 const SPOOLS_LATE_AFTER: Duration = Duration::from_secs(3);
 /// An upstream whose open jobs are so far behind another's would hold up their commits for as long.
 const SPOOLS_STARVED_AFTER: Duration = Duration::from_secs(5);
+/// A relay may starve because its region's link is full, which we would only share. So we go around it on trial. That
+/// lasts this much longer than it takes to return, and the next comes when the relay is so many times as late.
+const TRIAL_EXTENSION: Duration = SPOOLS_LATE_AFTER;
+const TRIAL_BACKOFF: u32 = 4;
 /// Long enough for a relay that is well to get a new term's first frame, or to begin its base backup.
 const SUPERSEDED_AFTER: Duration = Duration::from_secs(5);
 /// An upstream with no vouch has just started, and gives way only to a vouch that is younger than this.
@@ -81,6 +85,8 @@ pub(super) struct Upstream {
     to_our_spools: Chase,
     /// To the furthest spools that anyone has, unless we have them too.
     to_newest_spools: Chase,
+    /// It starves jobs once that takes longer than this.
+    spools_patience: Duration,
     /// When it was last not superseded.
     in_history_at: Duration,
     /// When it last fell short of an upstream to return to.
@@ -103,6 +109,7 @@ impl Upstream {
             to_ours: Chase::default(),
             to_our_spools: Chase::default(),
             to_newest_spools: Chase::default(),
+            spools_patience: SPOOLS_STARVED_AFTER,
             in_history_at: Duration::ZERO,
             faltered_at: Duration::ZERO,
             failures: 0,
@@ -118,6 +125,14 @@ impl Upstream {
 
     pub fn lose(&mut self) {
         self.heard_at = None;
+    }
+
+    /// Notes that we turn to another. If this is a relay that starves jobs, we come back unless we outrun it.
+    pub fn note_switch(&mut self, now: Duration) {
+        let lateness = now - self.to_newest_spools.since;
+        if self.report.is_relaying && lateness > self.spools_patience {
+            (self.spools_patience, self.faltered_at) = (lateness * TRIAL_BACKOFF, now + TRIAL_EXTENSION);
+        }
     }
 
     pub fn is_audible(&self, now: Duration) -> bool {
@@ -142,6 +157,9 @@ impl Upstream {
         self.to_ours.advance(commits, newest.min(own.commits + 1), own.now);
         self.to_our_spools.advance(spools, own.spools, own.now);
         self.to_newest_spools.advance(spools.max(own.spools), newest_spools, own.now);
+        if spools >= newest_spools {
+            self.spools_patience = SPOOLS_STARVED_AFTER;
+        }
         let is_late =
             own.now > self.to_ours.since + LATE_AFTER || own.now > self.to_our_spools.since + SPOOLS_LATE_AFTER;
         if is_late || is_superseded || self.grade(own) != Grade::Fit {
@@ -156,7 +174,7 @@ impl Upstream {
     pub fn grade(&self, own: &Own) -> Grade {
         let outage = self.to_ours.since.saturating_sub(own.fed_at).min(OUTAGE_CREDIT_MAX);
         let patience = outage + if self.report.is_relaying { DETOUR_MAX } else { LATE_AFTER };
-        let starves_jobs = own.now > self.to_newest_spools.since + SPOOLS_STARVED_AFTER;
+        let starves_jobs = own.now > self.to_newest_spools.since + self.spools_patience;
         if !self.is_audible(own.now) {
             Grade::Silent
         } else if self.report.route.contains(&own.route_id) {
@@ -165,7 +183,7 @@ impl Upstream {
             Grade::Superseded
         } else if own.now > self.to_ours.since + patience {
             Grade::Stuck
-        } else if (own.now > self.to_newest.since + patience || starves_jobs) && !self.report.is_relaying {
+        } else if starves_jobs || own.now > self.to_newest.since + patience && !self.report.is_relaying {
             Grade::Slow
         } else {
             Grade::Fit

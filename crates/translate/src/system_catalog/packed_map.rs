@@ -10,11 +10,10 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use freshet_types::compression;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::compression;
 
 /// A page is split when it has grown to twice this, before compression.
 const PAGE_BYTES: usize = 2 << 10;
