@@ -61,6 +61,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [241](241-what-the-stream-says-of-a-commit.md) What the stream says of a commit, and where later needs fit
 - [710](710-files-that-must-agree.md) Files that must agree
 - [740](740-a-links-own-delay.md) A link's own delay
+- [812](812-leaving-a-relay-that-starves-jobs.md) Leaving a relay that starves jobs
 
 ## The store
 
@@ -313,6 +314,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [800](800-a-change-costs-the-same-beside-any-number-of-jobs.md) A change costs the same beside any number of open jobs
 - [801](801-bookmarks-carry-only-what-is-new.md) Bookmarks carry only what is new
 - [810](810-signs-of-life.md) Signs of life
+- [811](811-a-first-copy-of-50000-tables.md) A first copy of 50,000 tables
 - [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
 - [821](821-whole-transactions-for-a-starving-table.md) Whole transactions for a table that starves
 

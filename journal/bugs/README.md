@@ -910,6 +910,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The first readers of a row that has grown in small steps take a replica far over its budget](first-readers-of-a-grown-row.md)
 - Fixed: [A window's `first_value` was copied for each row, outside the budget](first-value-is-copied-outside-the-budget.md)
 - Fixed: [A fold that renumbered copied rows hid them from probes](fold-that-renumbers-copied-rows-hides-them-from-probes.md)
+- Fixed: [Followers stayed with a relay that starved their jobs](followers-stay-with-a-relay-that-starves-jobs.md)
 - Fixed: [Wide rows that have been freed take up much of a small replica's budget](freed-wide-rows-stay-in-every-arena.md)
 - Fixed: [Wide rows that were rolled back during a compaction kept their room on the disk](garbage-deleted-by-name-keeps-its-room.md)
 - Fixed: [A statement could get `53200` without having waited for memory](gatherer-inherits-an-old-wait-in-vain.md)
@@ -1036,6 +1037,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## False errors and refusals
 
 - **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
+- Fixed: [A busy follower blamed its link](busy-follower-blames-its-link.md)
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
