@@ -92,6 +92,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [326](326-segments-for-counted-tables.md) Segments for tables with no key
 - [571](571-reads-among-a-jobs-segments.md) Reads among a job's segments
 - [572](572-a-backlog-is-sealed.md) Sealing a backlog of small commits
+- [830](830-reads-amid-a-fold.md) Reads amid a fold
 
 ## Indexes
 

@@ -976,6 +976,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Quoting a text again and again took memory without bound](quoting-again-and-again-has-no-bound.md)
 - Fixed: [`RAISE` built its message outside the budget](raise-builds-its-message-outside-the-budget.md)
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](ranges-of-a-copy-overrun-a-thin-link.md)
+- Fixed: [A small report could take seconds while many jobs' rows were folded](reads-amid-a-fold-step-over-its-tombstones.md)
 - Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](reads-queue-behind-jobs-for-wide-rows.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](reconnect-makes-small-commits-wait.md)
 - Fixed: [Records' types took memory without bound](records-shapes-are-never-freed.md)
