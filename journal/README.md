@@ -318,6 +318,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [811](811-a-first-copy-of-50000-tables.md) A first copy of 50,000 tables
 - [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
 - [821](821-whole-transactions-for-a-starving-table.md) Whole transactions for a table that starves
+- [840](840-one-sync-for-a-commit.md) One sync for a commit
 
 ## Security
 

@@ -934,6 +934,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A join gathered thousands of long rows if they followed short ones](joins-gather-long-rows-that-follow-short-ones.md)
 - Fixed: [A label that was renamed back cost a copy](label-renamed-back-costs-a-copy.md)
 - Fixed: [Many labels that were added in one place cost a copy](labels-added-in-one-place-cost-a-copy.md)
+- Fixed: [Behind PostgreSQL, lag is many syncs long](lag-is-many-syncs-long.md)
 - Fixed: [A replica grew with every large transaction that it was behind by](lagging-replica-lists-every-spool.md)
 - Fixed: [A write that waited kept the trees of all the statements after it](later-statements-wait-with-their-trees.md)
 - Fixed: [A decoder with the least budget passed it during a fresh copy](least-decoder-passes-its-budget-in-a-fresh-copy.md)
