@@ -910,6 +910,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The first readers of a row that has grown in small steps take a replica far over its budget](first-readers-of-a-grown-row.md)
 - Fixed: [A window's `first_value` was copied for each row, outside the budget](first-value-is-copied-outside-the-budget.md)
 - Fixed: [A fold that renumbered copied rows hid them from probes](fold-that-renumbers-copied-rows-hides-them-from-probes.md)
+- Fixed: [Followers stayed with a relay that starved their jobs](followers-stay-with-a-relay-that-starves-jobs.md)
 - Fixed: [Wide rows that have been freed take up much of a small replica's budget](freed-wide-rows-stay-in-every-arena.md)
 - Fixed: [Wide rows that were rolled back during a compaction kept their room on the disk](garbage-deleted-by-name-keeps-its-room.md)
 - Fixed: [A statement could get `53200` without having waited for memory](gatherer-inherits-an-old-wait-in-vain.md)
@@ -933,6 +934,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A join gathered thousands of long rows if they followed short ones](joins-gather-long-rows-that-follow-short-ones.md)
 - Fixed: [A label that was renamed back cost a copy](label-renamed-back-costs-a-copy.md)
 - Fixed: [Many labels that were added in one place cost a copy](labels-added-in-one-place-cost-a-copy.md)
+- Fixed: [Behind PostgreSQL, lag is many syncs long](lag-is-many-syncs-long.md)
 - Fixed: [A replica grew with every large transaction that it was behind by](lagging-replica-lists-every-spool.md)
 - Fixed: [A write that waited kept the trees of all the statements after it](later-statements-wait-with-their-trees.md)
 - Fixed: [A decoder with the least budget passed it during a fresh copy](least-decoder-passes-its-budget-in-a-fresh-copy.md)
@@ -975,6 +977,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Quoting a text again and again took memory without bound](quoting-again-and-again-has-no-bound.md)
 - Fixed: [`RAISE` built its message outside the budget](raise-builds-its-message-outside-the-budget.md)
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](ranges-of-a-copy-overrun-a-thin-link.md)
+- Fixed: [A small report could take seconds while many jobs' rows were folded](reads-amid-a-fold-step-over-its-tombstones.md)
 - Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](reads-queue-behind-jobs-for-wide-rows.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](reconnect-makes-small-commits-wait.md)
 - Fixed: [Records' types took memory without bound](records-shapes-are-never-freed.md)
@@ -1036,6 +1039,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## False errors and refusals
 
 - **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
+- Fixed: [A busy follower blamed its link](busy-follower-blames-its-link.md)
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)

@@ -43,9 +43,12 @@ pub async fn await_tip(
 }
 
 /// Sends a log's frames as `end` moves, for ever. It pings too, so the link stands however long the primary is away.
+/// If `synced` is given, the follower is told each new value of that, before any frame that was written later. It is also
+/// pinged as soon as it has been sent all that there is, so that it knows when to sync.
 pub async fn send_log(
     reader: Option<LogReader>,
     mut end: watch::Receiver<Lsn>,
+    mut synced: Option<watch::Receiver<Lsn>>,
     sender: &mut Sender,
     prepare: fn(Frame) -> Result<Frame, Fault>,
     heartbeats: impl Fn(Range<Lsn>) -> Vec<Passage>,
@@ -53,11 +56,18 @@ pub async fn send_log(
 ) -> Result<(), Broken> {
     let (mut reader, mut pinged) = (reader.ok_or_else(too_old)?, tokio::time::interval(PING_INTERVAL));
     pinged.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut told, mut had_frames) = (None, false);
     loop {
         let (through, mut bytes) = (*end.borrow_and_update(), 0);
+        if let Some(position) = synced.as_mut().map(|synced| *synced.borrow_and_update())
+            && told.replace(position) != Some(position)
+        {
+            sender.queue(&Message::Position(position));
+        }
         while bytes < WRITE_BYTES {
             match reader.next(through)? {
                 Next::Frame(frame) => {
+                    had_frames = true;
                     let traces = heartbeats(frame.start..frame.end).into_iter().map(|it| Message::Trace(it.into()));
                     bytes += traces.chain([Message::Frame(prepare(frame)?)]).map(|it| sender.queue(&it)).sum::<usize>();
                 }
@@ -65,6 +75,10 @@ pub async fn send_log(
                 Next::Trimmed => return Err(too_old()),
             }
         }
+        if synced.is_some() && had_frames && bytes < WRITE_BYTES {
+            sender.queue(&Message::Ping);
+        }
+        had_frames &= bytes >= WRITE_BYTES;
         sender.flush().await?;
         sent(bytes as u64);
         if bytes < WRITE_BYTES {
@@ -72,6 +86,7 @@ pub async fn send_log(
                 biased;
                 _ = pinged.tick() => drop(sender.queue(&Message::Ping)),
                 moved = end.changed() => moved.map_err(|_| Fault::Stopping)?,
+                Some(Ok(())) = async { Some(synced.as_mut()?.changed().await) } => {}
             }
         }
     }
@@ -94,7 +109,8 @@ pub async fn send_commits(stream: &Stream, after: Lsn, tip: Tip, link: &mut Link
         is_ours.store(true, Relaxed);
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
         let heartbeats = |positions| stream.traces().leaving(positions);
-        send_log(stream.read_commits(after)?, stream.watch_released(), &mut link.sender, Ok, heartbeats, count).await
+        send_log(stream.read_commits(after)?, stream.watch_released(), None, &mut link.sender, Ok, heartbeats, count)
+            .await
     };
     while_served(stream, async {
         tokio::select! {
