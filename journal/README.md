@@ -186,6 +186,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [602](602-checking-queries-and-forwarding.md) Checking an application's queries, and a design for forwarding the rest
 - [730](730-which-errors-a-handler-catches.md) A handler catches only an error that is marked as the source's
 - [750](750-arrays-in-loops.md) Arrays in loops
+- [850](850-more-of-a-page-by-row.md) More of a page by row
+- [851](851-wide-rows-and-repeated-loops.md) Wide rows, and loops that repeat
 
 ## Memory
 

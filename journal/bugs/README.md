@@ -383,6 +383,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
 - Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
+- Fixed: [A cast to a column's own precision was a second key of grouping sets](rounded-key-of-grouping-sets-is-a-second-key.md)
 - Fixed: [A cast to a row kept what its fields cut](row-cast-in-a-function-keeps-what-its-fields-cut.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](row-removed-by-pg-surgery-after-a-rewrite-stays.md)
@@ -999,6 +1000,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A lock on a table that is a column's type holds up all commits](row-type-makes-commits-wait-for-a-lock.md)
 - Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](rows-computed-in-whole-batches-exceed-memory.md)
 - Fixed: [Rows under an outer savepoint held up all commits](rows-under-an-outer-savepoint-hold-up-commits.md)
+- Fixed: [A series joined to a few rows was a report](series-joined-to-a-table-is-a-report.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](set-tablespace-after-a-load-costs-a-copy.md)
 - Fixed: [A short query was planned as a report if its table's count ended meanwhile](short-query-becomes-a-report-as-a-count-ends.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
@@ -1029,6 +1031,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With `--read wal`, another database's commit that waits for a standby holds up all of ours](wal-other-database-holds-commits-up.md)
 - Fixed: [The decoder's memory grows with a job's subtransactions](wal-savepoints-exceed-memory.md)
 - Fixed: [Pieces of wide rows that were garbage stayed on the disk for ever](wide-garbage-leaves-pieces-on-disk.md)
+- Fixed: [One wide row made a read by an index a scan of its table](wide-row-makes-an-index-scan-a-table-scan.md)
 - Fixed: [Wide rows took a decoder of voters over its memory, the more so for each follower](wide-rows-exceed-decoder-memory.md)
 - Fixed: [Wide rows took a replica over its least budget](wide-rows-exceed-follower-memory.md)
 - **Open:** [Rows of many megabytes take a decoder of PostgreSQL over a small budget](wide-rows-exceed-postgres-decoder-memory.md)
