@@ -3,6 +3,7 @@
 use freshet_types::{SqlError, SqlResult, SqlState};
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowSpec, WindowType};
 
+use super::refuse;
 use crate::scalar::identifier;
 
 /// The whole definition of a call's window, and the name among `named` that the call gives, if any.
@@ -86,4 +87,17 @@ pub fn grouping_sets(
         sets = product(&sets, &choices)?;
     }
     Ok(sets)
+}
+
+/// The arguments of a call that has nothing else between its parentheses.
+pub(super) fn plain_arguments(call: &ast::Function) -> SqlResult<Vec<&ast::Expr>> {
+    let refusal = || SqlError::unsupported("this call here");
+    let ast::FunctionArguments::List(list) = &call.args else { return Err(refusal()) };
+    let is_plain = call.parameters == ast::FunctionArguments::None && call.null_treatment.is_none();
+    refuse(&[(!is_plain || list.duplicate_treatment.is_some() || !list.clauses.is_empty(), "this call here")])?;
+    let positional = list.args.iter().map(|argument| match argument {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => Ok(argument),
+        _ => Err(refusal()),
+    });
+    positional.collect()
 }

@@ -15,8 +15,8 @@ use sqlparser::ast::{
 };
 
 use super::QueryBinder;
-use super::expressions::plain_arguments;
 use crate::namespace::{PG_CATALOG, Reference};
+use crate::plan::clauses::plain_arguments;
 use crate::plan::order::SortKey;
 use crate::plan::refuse;
 use crate::plan::tree::{Aggregate, Fold, Over, Slot};

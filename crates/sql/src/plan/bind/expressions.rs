@@ -258,19 +258,6 @@ fn is_named(call: &ast::Function, name: &str) -> bool {
     name_in_schema(&call.name, PG_CATALOG).is_some_and(|it| it == name)
 }
 
-/// The arguments of a call that has nothing else between its parentheses.
-pub(super) fn plain_arguments(call: &ast::Function) -> SqlResult<Vec<&ast::Expr>> {
-    let refusal = || SqlError::unsupported("this call here");
-    let ast::FunctionArguments::List(list) = &call.args else { return Err(refusal()) };
-    let is_plain = call.parameters == ast::FunctionArguments::None && call.null_treatment.is_none();
-    refuse(&[(!is_plain || list.duplicate_treatment.is_some() || !list.clauses.is_empty(), "this call here")])?;
-    let positional = list.args.iter().map(|argument| match argument {
-        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => Ok(argument),
-        _ => Err(refusal()),
-    });
-    positional.collect()
-}
-
 /// The type and collation of a subquery's one column, as the query around it sees them.
 fn only_column(block: &Block) -> SqlResult<Typed> {
     let [only] = &block.items[..] else {

@@ -10,8 +10,7 @@ use freshet_types::{SqlError, SqlResult, Type, Value};
 use sqlparser::ast;
 
 use super::QueryBinder;
-use super::expressions::plain_arguments;
-use crate::plan::clauses::grouping_sets;
+use crate::plan::clauses::{grouping_sets, plain_arguments};
 use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::tree::{Aggregate, Condition, Fold, Grouping, Slot, Window};

@@ -8,9 +8,9 @@ use freshet_value::typing::element_type;
 use sqlparser::ast;
 
 use super::QueryBinder;
-use super::expressions::plain_arguments;
 use super::sources::item_of;
 use crate::namespace::PG_CATALOG;
+use crate::plan::clauses::plain_arguments;
 use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::tree::{Slot, Unnested};

@@ -10,9 +10,8 @@ use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowType};
 
 use super::QueryBinder;
-use super::expressions::plain_arguments;
 use crate::namespace::PG_CATALOG;
-use crate::plan::clauses::{frame_bounds, window_of};
+use crate::plan::clauses::{frame_bounds, plain_arguments, window_of};
 use crate::plan::order::SortKey;
 use crate::plan::refuse;
 use crate::plan::tree::{Distance, Over, Ranking, Slot, Window, WindowFunction};
