@@ -146,6 +146,12 @@ impl DataDirectory {
         Ok(Stream::open(&self.env, &self.stream(), self.stream)?.map(|(stream, _)| stream))
     }
 
+    /// The stream that was moved aside with the store in `dir`.
+    pub fn open_stream_aside(&self, dir: &Path) -> Result<Option<Stream>, Fault> {
+        let copy = dir.ancestors().nth(2).expect("a store lies two folders down in its copy");
+        Ok(Stream::open(&self.env, &copy.join(STREAM), self.stream)?.map(|(stream, _)| stream))
+    }
+
     /// The stream that is there, if it goes on from the store. One that begins later was made for a base backup which was
     /// never finished, or the store is an old one.
     pub fn open_stream(&self, current: &CurrentStore, store: &Store) -> Result<Option<Stream>, Fault> {

@@ -225,19 +225,22 @@ impl Node {
         if halted.is_empty() {
             return Ok(Fate::Remove);
         }
-        let find_lost = || {
-            let (_outdated, then) = self.directory.open_aside(files, copy.through)?;
-            lost_between(&then, &now, halted.iter())
-        };
         // It may be damaged, and its last commits are in its stream, so it cannot be narrowed. Nor may it stay unseen for good.
         if copy.is_moved_aside {
-            return Ok(match is_any_set_aside.then(find_lost) {
+            let has_none = || {
+                let (_outdated, then) = self.directory.open_aside(files, copy.through)?;
+                SqlResult::Ok(
+                    lost_between(&then, &now, halted.iter())?.is_empty() && self.has_all_tables(files, &then)?,
+                )
+            };
+            return Ok(match is_any_set_aside.then(has_none) {
                 None => Fate::Undecided,
-                Some(Ok(lost)) if lost.is_empty() => Fate::Remove,
+                Some(Ok(true)) => Fate::Remove,
                 Some(_) => Fate::Keep,
             });
         }
-        let lost = find_lost()?;
+        let (_outdated, then) = self.directory.open_aside(files, copy.through)?;
+        let lost = lost_between(&then, &now, halted.iter())?;
         Ok(if lost.is_empty() { Fate::Remove } else { Fate::HoldFor(lost) })
     }
 }

@@ -7,8 +7,14 @@
 //!
 //! It costs two renames, and the store's room until the next one answers. That room is given up sooner if it is needed.
 
+use std::path::Path;
+
+use freshet_log::Next;
+use freshet_store::Snapshot;
 use freshet_stream::base_backup::Incoming;
-use freshet_types::{Comparison, DatabaseId, Fault, History, Lsn};
+use freshet_types::change::positioned;
+use freshet_types::database::View;
+use freshet_types::{Comparison, DatabaseId, Fault, History, Lsn, Record, TableId};
 
 use crate::directory::CurrentStore;
 use crate::kept_copies::{Contents, Fate, Shelf};
@@ -35,6 +41,26 @@ impl Node {
         };
         let contents = Contents { is_moved_aside: true, ..Contents::new(through, history) };
         self.kept_copies.move_aside(&CurrentStore { database, store }, shelf, &contents)
+    }
+
+    /// Whether the store that was moved aside to `dir`, whose files end at `flushed`, has every table that its replica
+    /// has shown. After a crash, one that was made or copied last is only in its stream.
+    pub fn has_all_tables(&self, dir: &Path, flushed: &Snapshot) -> Result<bool, Fault> {
+        let Some(stream) = self.directory.open_stream_aside(dir)? else { return Ok(false) };
+        let Some(mut reader) = stream.read_commits(flushed.lsn())? else { return Ok(false) };
+        while let Next::Frame(frame) = reader.next(stream.received())? {
+            for located in frame.records()?.iter().filter(|located| located.end() > flushed.lsn()) {
+                let may_bring_a_table = match &located.record {
+                    Record::Commit { changes, .. } => positioned(located.start, changes)
+                        .any(|it| !it.is_ok_and(|(_, it)| ![TableId::CATALOG, TableId::COPIES].contains(&it.table))),
+                    record => matches!(record, Record::StreamCommit { .. }),
+                };
+                if may_bring_a_table {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(!flushed.lacks_copies_committed_by(flushed.lsn()))
     }
 
     /// For a base backup that does not fit. Behind PostgreSQL only a vouch makes room, since the donor may yet lose its rows.

@@ -118,9 +118,10 @@ impl Catalog {
     /// Notes that an answer rests on the [grants](Catalog::grants) in this system table, of one `object` or of all. Those
     /// that decide what a replica lets a role read `are_marked`.
     pub fn note_grants(&self, table: &str, object: Option<u32>, are_marked: bool, context: &Context) {
+        // The names count too, since the stream marks no rename of a sequence, or of a table that replicas lack.
         let columns: &[&str] = match table {
-            "pg_class" => &["oid", "relkind", "relowner", "relacl"],
-            "pg_attribute" => &["attrelid", "attnum", "attisdropped", "attacl"],
+            "pg_class" => &["oid", "relname", "relnamespace", "relkind", "relowner", "relacl"],
+            "pg_attribute" => &["attrelid", "attname", "attnum", "attisdropped", "attacl"],
             _ => &["oid", "nspname", "nspowner", "nspacl"],
         };
         if let Some(calls) = &context.frame.calls {

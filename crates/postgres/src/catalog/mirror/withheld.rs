@@ -82,20 +82,25 @@ impl Withheld {
         format!("({excluded} OR attname = ANY (ARRAY[{names}]::name[]) AND NOT {shown})")
     }
 
-    /// SQL for whether the table is excluded, or any of its columns whose number meets the condition.
-    fn table_or_column(&self, table: &str, number: &str) -> String {
+    /// SQL for whether the table is excluded, or any of its columns that meets the condition.
+    fn table_or_column(&self, table: &str, condition: &str) -> String {
         let of_column = match self.column().as_str() {
             "false" => "false".into(),
             column => {
-                format!("EXISTS (SELECT FROM pg_attribute WHERE attrelid = {table} AND attnum {number} AND {column})")
+                format!("EXISTS (SELECT FROM pg_attribute WHERE attrelid = {table} AND {condition} AND {column})")
             }
         };
         format!("({} OR {of_column})", self.table(table))
     }
 
-    /// SQL for whether a row of `pg_attribute` has a default that is withheld. A generated column has none.
+    /// SQL for whether a row of `pg_attribute` has a default that is withheld. A generated column's expression is one.
     pub fn stored_default(&self) -> String {
-        format!("(attgenerated = '' AND ({} OR {}))", self.table("attrelid"), self.column())
+        format!("({} OR {})", self.table("attrelid"), self.column())
+    }
+
+    /// SQL for whether a row of `pg_constraint` is on an excluded table or column. Zero stands for the whole row.
+    fn constraint(&self) -> String {
+        self.table_or_column("conrelid", "(attnum = ANY (conkey) OR 0 = ANY (conkey))")
     }
 
     /// SQL for whether a row of this catalog is withheld.
@@ -105,10 +110,13 @@ impl Withheld {
                 "EXISTS (SELECT FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum AND {})",
                 self.stored_default()
             ),
-            "pg_constraint" => format!("(contype = 'c' AND {})", self.table_or_column("conrelid", "= ANY (conkey)")),
-            "pg_description" => {
-                format!("(classoid = 'pg_class'::regclass AND {})", self.table_or_column("objoid", "= objsubid"))
-            }
+            "pg_constraint" => format!("(contype = 'c' AND {})", self.constraint()),
+            "pg_description" => format!(
+                "(classoid = 'pg_class'::regclass AND {} OR classoid = 'pg_constraint'::regclass
+                  AND EXISTS (SELECT FROM pg_constraint WHERE pg_constraint.oid = objoid AND {}))",
+                self.table_or_column("objoid", "attnum = objsubid"),
+                self.constraint()
+            ),
             _ => "false".into(),
         }
     }

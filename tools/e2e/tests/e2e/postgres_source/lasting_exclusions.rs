@@ -235,7 +235,10 @@ async fn no_default_check_or_comment_of_an_excluded_table_or_column_reaches_a_re
         COMMENT ON TABLE keys IS 'hunter-3'; COMMENT ON COLUMN keys.key IS 'hunter-4';
         CREATE TABLE audit (id int PRIMARY KEY); ALTER TABLE audit ADD note text DEFAULT 'hunter-5';
         CREATE TABLE users (id int PRIMARY KEY CHECK (id > 0), password text CHECK (password <> 'hunter-6'), n int DEFAULT 7);
-        COMMENT ON COLUMN users.password IS 'hunter-7'; COMMENT ON TABLE users IS 'shown';";
+        COMMENT ON COLUMN users.password IS 'hunter-7'; COMMENT ON TABLE users IS 'shown';
+        COMMENT ON CONSTRAINT users_password_check ON users IS 'hunter-9'; COMMENT ON CONSTRAINT audit_pkey ON audit IS 'hunter-10';
+        COMMENT ON CONSTRAINT users_id_check ON users IS 'positive'; ALTER TABLE users ADD CHECK (users::text <> 'hunter-11');
+        ALTER TABLE audit ADD hash text GENERATED ALWAYS AS (md5(note || 'hunter-12')) STORED;";
     let flags = ["--exclude=keys,audit", "--exclude-columns=users.password"];
     let trio = Trio::start_with(&format!("{ORDERS} {tables}"), &flags).await;
     trio.run("CREATE TABLE keys_1 PARTITION OF keys FOR VALUES IN (1); ALTER TABLE audit RENAME TO old_audit").await;
@@ -245,10 +248,10 @@ async fn no_default_check_or_comment_of_an_excluded_table_or_column_reaches_a_re
     let texts = "
         SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef;
         SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c' AND conrelid > 0;
-        SELECT description FROM pg_description WHERE objoid >= 16384 AND classoid = 1259 ORDER BY 1;
+        SELECT description FROM pg_description WHERE objoid >= 16384 AND classoid IN (1259, 2606) ORDER BY 1;
         SELECT count(attmissingval) FROM pg_attribute;
         SELECT relname, relchecks FROM pg_class WHERE relchecks > 0";
-    assert_eq!(trio.read(texts).await, ["7", "CHECK ((id > 0))", "last", "shown", "0", "users|1"]);
+    assert_eq!(trio.read(texts).await, ["7", "CHECK ((id > 0))", "last", "positive", "shown", "0", "users|1"]);
     assert_has_no_secret(&trio.decoder);
 }
 

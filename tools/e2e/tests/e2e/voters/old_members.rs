@@ -95,6 +95,29 @@ async fn a_trust_in_the_disk_that_stays_among_the_flags_counts_once() {
 }
 
 #[tokio::test]
+async fn nor_does_it_count_again_for_a_disk_from_before_its_first_use() {
+    let mut group = Group::start(3, &[]).await;
+    execute(&group.write_url(), TABLE).await;
+    group.voters[0].kill();
+    let voter = &mut group.voters[1];
+    voter.kill();
+    output_of(Command::new("cp").arg("-a").args([&voter.data, &voter.data.with_extension("old")]));
+    voter.flags.push("--trust-disk".into());
+    voter.restart().await;
+    execute(&group.write_url(), "INSERT INTO orders VALUES (1) ON CONFLICT DO NOTHING").await;
+    group.voters[2].kill();
+    let voter = &mut group.voters[1];
+    voter.wipe();
+    fs::rename(voter.data.with_extension("old"), &voter.data).unwrap();
+    voter.start();
+    voter.wait_until("has started", |_| true).await;
+    expect_failure("trust-disk-that-stays-counts-for-an-older-disk", Shows::Saying("it is trusted"), async {
+        assert!(voter.log().contains("--trust-disk is ignored"), "it is trusted");
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn nor_do_voters_whose_disks_are_all_old() {
     let mut group = Group::start(3, &[]).await;
     execute(&group.write_url(), TABLE).await;

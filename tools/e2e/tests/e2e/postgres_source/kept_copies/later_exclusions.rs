@@ -4,7 +4,7 @@ use freshet_net::status::Role;
 
 use super::super::{Trio, many_orders};
 use super::kept_by;
-use crate::harness::{Node, assert_mentions, sql, wait_for};
+use crate::harness::{Node, Shows, assert_mentions, expect_failure, rows_or_refusal, sql, wait_for};
 use crate::security::refusal;
 
 const TABLES: &str = "
@@ -46,4 +46,28 @@ async fn a_kept_copy_hides_what_is_excluded_later_until_that_is_lifted() {
     reader.restart().await;
     let all = "SELECT * FROM users WHERE id = 7; TABLE audit";
     assert_eq!(sql(&reader.connect().await, all).await, ["hunter|7|user 7", "1"]);
+}
+
+#[tokio::test]
+async fn it_hides_a_materialized_view_of_that_and_its_defaults_too() {
+    let schema = "CREATE TABLE orders (id int PRIMARY KEY, card text DEFAULT 'hunter'); INSERT INTO orders VALUES (1);
+                  CREATE MATERIALIZED VIEW report AS TABLE orders";
+    let mut trio = Trio::start(schema).await;
+    let defaults = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef";
+    assert_eq!(trio.read(defaults).await, ["'hunter'::text"]);
+    super::lose(&mut trio, "INSERT INTO orders VALUES (2)").await;
+    let copy = kept_by(&trio.replica).await.pop().unwrap();
+    trio.decoder.flags.push("--exclude-columns=orders.card".into());
+    trio.decoder.restart().await;
+    wait_for("the copy to be told", async || copy.join("exclusions").exists().then_some(())).await;
+
+    let mut reader = Node::new(Role::Replica, &["--salvage"]);
+    reader.data = copy;
+    reader.restart().await;
+    let client = reader.connect().await;
+    let answers = [rows_or_refusal(&client, "TABLE report").await, rows_or_refusal(&client, defaults).await];
+    expect_failure("salvage-shows-copies-of-what-was-excluded-later", Shows::Saying("it shows"), async {
+        assert!(!format!("{answers:?}").contains("hunter"), "it shows {answers:?}");
+    })
+    .await;
 }

@@ -5,10 +5,12 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use freshet_net::status::Role;
+
 use super::super::lost_in_restores::LOST;
 use super::super::{ORDERS, Trio};
 use super::{kept_by, lose, salvage};
-use crate::harness::{assert_mentions, output_of, wait_for};
+use crate::harness::{Node, Shows, assert_mentions, expect_failure, output_of, rows_or_refusal, wait_for};
 
 fn store_in(data: &Path) -> PathBuf {
     fs::read_dir(data.join("store")).unwrap().next().unwrap().unwrap().path()
@@ -102,6 +104,58 @@ async fn beside_a_table_that_is_set_aside_a_store_goes_if_it_lacks_that_and_is_k
         wait_for("the store to be judged", is_judged).await;
         assert_eq!(fs::read_dir(data.join("kept")).map_or(0, Iterator::count), kept, "without {lost}");
     }
+}
+
+/// The replica shows `events`, crashes with the store's files as they were before that table came, and loses the file
+/// that names those. The table is set aside `before` that crash, or after. Returns the copy that the replica keeps.
+async fn crash_beside_a_new_table(before: bool) -> (Trio, PathBuf) {
+    let mut trio = Trio::start(ORDERS).await;
+    let donor = Node::replica(&[&trio.decoder], &[]).await;
+    let (stores, flushed) = (trio.replica.data.join("store"), trio.replica.data.with_extension("flushed"));
+    trio.replica.terminate().await;
+    output_of(Command::new("cp").arg("-a").args([&stores, &flushed]));
+    trio.replica.restart().await;
+    trio.run("CREATE TABLE events (id int PRIMARY KEY, note text); INSERT INTO events VALUES (1)").await;
+    trio.assert_returns("events").await;
+    if !before {
+        trio.replica.kill();
+    }
+    trio.run("INSERT INTO events VALUES (0, repeat('x', 17000000))").await;
+    donor.wait_until("has set it aside", |status| status.tables.set_aside == 1).await;
+    if before {
+        trio.wait_until_set_aside("events").await;
+        trio.replica.kill();
+        // As if the crash had come within the second before that table's last snapshot is stored.
+        let _ = fs::remove_dir_all(trio.replica.data.join("outdated"));
+    }
+    fs::remove_dir_all(&stores).unwrap();
+    fs::rename(flushed, stores).unwrap();
+    fs::remove_file(trio.replica.data.join("copy")).unwrap();
+    trio.replica.flags = vec!["--upstream".into(), donor.peer_address.clone()];
+    trio.replica.restart().await;
+    let outdated = trio.replica.data.join("outdated");
+    wait_for("the store to be judged", async || fs::read_dir(&outdated).unwrap().next().is_none().then_some(())).await;
+    let copy = fs::read_dir(trio.replica.data.join("kept")).expect("the store is kept").next().unwrap().unwrap().path();
+    (trio, copy)
+}
+
+#[tokio::test]
+async fn it_is_kept_if_only_its_stream_has_that_table() {
+    let (_trio, copy) = crash_beside_a_new_table(false).await;
+    assert_eq!(salvage(copy, "SELECT id FROM events").await, ["1"]);
+}
+
+#[tokio::test]
+async fn that_table_can_be_salvaged_though_the_stream_goes_on_to_set_it_aside() {
+    let (_trio, copy) = crash_beside_a_new_table(true).await;
+    let mut reader = Node::new(Role::Replica, &["--salvage"]);
+    reader.data = copy;
+    reader.restart().await;
+    let answer = rows_or_refusal(&reader.connect().await, "SELECT id FROM events").await;
+    expect_failure("salvage-passes-a-tables-last-rows", Shows::Saying("its last rows"), async {
+        assert_eq!(answer, Ok(vec!["1".into()]), "its last rows");
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use crate::harness::{sql, wait_for};
+use crate::harness::{Shows, expect_failure, sql, wait_for};
 use crate::postgres_source::Trio;
 use crate::postgres_source::right_or_refused::try_sql;
 
 /// What each table's policy asks, the change that makes it true, and the one that makes it false.
-const GUARDS: [(&str, &str, &str); 5] = [
+const GUARDS: [(&str, &str, &str); 7] = [
     (
         "has_database_privilege('postgres', 'CREATE')",
         "GRANT CREATE ON DATABASE postgres TO ann",
@@ -24,12 +24,23 @@ const GUARDS: [(&str, &str, &str); 5] = [
         "ALTER ROLE ann CREATEDB",
         "ALTER ROLE ann NOCREATEDB",
     ),
+    (
+        "has_sequence_privilege('seats'::text, 'USAGE')",
+        "CREATE SEQUENCE seats_new; GRANT USAGE ON seats TO ann",
+        "ALTER SEQUENCE seats RENAME TO seats_old; ALTER SEQUENCE seats_new RENAME TO seats",
+    ),
+    (
+        "has_column_privilege('staging', 'a'::text, 'INSERT')",
+        "GRANT INSERT (a) ON staging TO ann",
+        "ALTER TABLE staging RENAME a TO old; ALTER TABLE staging RENAME b TO a",
+    ),
     ("is_open()", "COMMENT ON SCHEMA acme IS 'open'", "COMMENT ON SCHEMA acme IS 'closed'"),
 ];
 
 #[tokio::test]
 async fn no_policy_shows_a_later_row_by_an_older_catalog() {
-    let mut schema = "CREATE ROLE ann LOGIN; CREATE SCHEMA acme; CREATE SEQUENCE tickets;
+    let mut schema = "CREATE ROLE ann LOGIN; CREATE SCHEMA acme; CREATE SEQUENCE tickets; CREATE SEQUENCE seats;
+        CREATE UNLOGGED TABLE staging (a int, b int);
         CREATE FUNCTION is_open() RETURNS bool STABLE LANGUAGE plpgsql AS
             $$BEGIN RETURN obj_description('acme'::regnamespace, 'pg_namespace') = 'open'; END$$;"
         .to_owned();
@@ -50,6 +61,28 @@ async fn no_policy_shows_a_later_row_by_an_older_catalog() {
         trio.catch_up(&trio.replica).await;
         assert_eq!(wait_for("an answer", async || try_sql(&ann, &query).await.ok()).await, [""; 0], "{guard}");
     }
+}
+
+/// The mirror follows within a second or so. If it is the first to come each time, the bug does not show.
+#[tokio::test]
+async fn nor_by_the_older_name_of_an_index() {
+    let trio = Trio::start(
+        "CREATE ROLE ann LOGIN; CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX is_open ON t (id);
+         GRANT SELECT ON t TO ann; ALTER TABLE t ENABLE ROW LEVEL SECURITY; INSERT INTO t VALUES (1);
+         CREATE POLICY guard ON t USING (EXISTS (SELECT FROM pg_class WHERE relname = 'is_open'))",
+    )
+    .await;
+    trio.catch_up(&trio.replica).await;
+    let ann = trio.replica_as("ann").await;
+    let rows = async || wait_for("an answer", async || try_sql(&ann, "SELECT id FROM t").await.ok()).await;
+    assert_eq!(rows().await, ["1"]);
+    trio.run("ALTER INDEX is_open RENAME TO is_closed").await;
+    trio.run("INSERT INTO t VALUES (2)").await;
+    trio.catch_up(&trio.replica).await;
+    expect_failure("policy-goes-by-an-indexs-older-name", Shows::SometimesSaying("a row leaks"), async {
+        assert_eq!(rows().await, [""; 0], "a row leaks");
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -267,3 +267,20 @@ async fn no_handler_catches_the_error_of_a_later_row_of_a_set() {
     let promise = assert_alike(&functions, &[], &["SELECT first_item('7,guest')"]);
     expect_failure("handler-catches-a-later-row-of-a-set", Shows::Saying(r#"gave Ok(["-1"])"#), promise).await;
 }
+
+#[tokio::test]
+async fn a_handler_runs_just_where_the_sources_planner_meets_the_error() {
+    let tenant = "current_setting('app.tenant')::int";
+    let bodies = [
+        format!("SELECT count(*) INTO n FROM readings r LEFT JOIN readings s ON s.id = r.id AND s.id > {tenant}"),
+        format!("n := {tenant} + NULL::int"),
+        format!("SELECT {tenant} + n INTO n"),
+        format!("SELECT count(*) INTO n FROM readings WHERE id > 0 OR (id = {tenant}) IS TRUE"),
+    ];
+    let functions = String::from_iter(bodies.iter().enumerate().map(|(at, body)| guarded(&format!("f{at}"), body)));
+    let trio = Trio::start(&format!("{READINGS} {functions}")).await;
+    let (login, calls) =
+        (Login { trio: &trio, user: "freshet" }, ["SELECT f0()", "SELECT f1()", "SELECT f2()", "SELECT f3()"]);
+    let promise = login.assert_alike(&[], &calls);
+    expect_failure("handler-goes-by-another-plan-than-the-sources", Shows::Saying("answers differ"), promise).await;
+}
