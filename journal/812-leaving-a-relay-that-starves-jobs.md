@@ -17,6 +17,7 @@ But if the region's link is full, they would each fetch the same rows over that 
 
 A follower leaves a relay that is 5 s behind another upstream on open jobs. After some 8 s it comes back, unless it has outrun the relay by 3 s.
 The next trial comes when the relay is four times as late as at the last, until that has caught up.
+A relay that will have caught up within 30 s, as after an outage, is not left: a trial would only slow it.
 
 ## Cost
 

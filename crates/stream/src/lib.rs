@@ -23,6 +23,7 @@ mod recovery;
 pub mod role_names;
 mod spool;
 mod spool_table;
+mod stalls;
 mod start;
 mod stream;
 mod synced_spools;

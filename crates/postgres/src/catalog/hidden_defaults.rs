@@ -17,6 +17,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tracing::debug;
 
 use super::currency;
+use super::setting_names::{self, NamesInViews};
 use crate::connection::{Connection, in_time};
 use crate::{Interruption, Result};
 
@@ -68,21 +69,30 @@ async fn read_files(names: &[&str], sql: &mut Connection) -> Result<Values> {
 
 /// Adds what is known of the names with a dot that the server's configuration sets. Replicas lack their values, and must
 /// not take them for unset.
-pub(super) async fn add_custom_names(roles: &mut SourceRoles, sql: &mut Connection) -> Result<()> {
+pub(super) async fn add_custom_names(
+    roles: &mut SourceRoles,
+    in_views: &NamesInViews,
+    sql: &mut Connection,
+) -> Result<()> {
     const FILED: &str = r"SELECT name FROM pg_file_settings
         UNION SELECT (regexp_matches(pg_read_file('postmaster.opts'), '(\w+[.][\w.]+)=', 'g'))[1]";
     let may_read_files: bool = sql.ask(MAY_READ_FILES).await?;
     let query = super::without_comments(include_str!("server-settings.sql"))
+        .replace("$IN_TREES", &setting_names::names_in("trees"))
+        .replace("$IS_NAME", setting_names::IS_NAME)
         .replace("$FILED", if may_read_files { FILED } else { "SELECT ''::text" });
     let query = sql.of_own_objects(&query).await?;
-    let all_at_once = query.replace("$IS_SET", "current_setting(name, true) IS NOT NULL");
+    // The names come last, since one may look like a placeholder.
+    let listed = format!("ARRAY[{}]", Vec::from_iter(in_views.names().into_iter().map(escape_literal)).join(", "));
+    let query_with = |is_set| query.replace("$IS_SET", is_set).replace("$IN_VIEWS", &listed);
+    let all_at_once = query_with("current_setting(name, true) IS NOT NULL");
     let (_, read): ([u8; 1], Result<BTreeMap<String, Option<bool>>, _>) =
         sql.ask_each_and_try("SELECT 1", &all_at_once).await?;
     let names = match read {
         Ok(names) => names,
         // A function asks for an extension's setting that only a superuser may see.
         Err(_) => {
-            let mut names: BTreeMap<String, Option<bool>> = sql.ask(&query.replace("$IS_SET", "false")).await?;
+            let mut names: BTreeMap<String, Option<bool>> = sql.ask(&query_with("false")).await?;
             for (name, is_set) in names.iter_mut().filter(|(_, is_set)| **is_set == Some(false)) {
                 let query = format!("SELECT to_json(current_setting({}, true) IS NOT NULL)", escape_literal(name));
                 let (_, read): ([u8; 1], Result<bool, _>) = sql.ask_each_and_try("SELECT 1", &query).await?;
@@ -93,6 +103,6 @@ pub(super) async fn add_custom_names(roles: &mut SourceRoles, sql: &mut Connecti
     };
     let those = |wanted| names.iter().filter(|(_, is_set)| **is_set == Some(wanted)).map(|it| it.0.clone()).collect();
     roles.server_settings = those(true);
-    roles.unset_settings = (!may_read_files).then(|| those(false));
+    roles.unset_settings = (!may_read_files || !in_views.is_complete()).then(|| those(false));
     Ok(())
 }

@@ -11,6 +11,7 @@ pub(crate) mod passwords;
 pub(crate) mod poller;
 mod routines;
 pub(crate) mod rows;
+mod setting_names;
 pub(crate) mod settings;
 pub(crate) mod texts;
 pub(crate) mod unseen_names;

@@ -20,6 +20,7 @@ use serde::Deserialize;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::setting_names::NamesInViews;
 use super::{collations, currency, hidden_defaults, passwords, zones};
 use crate::connection::Connection;
 use crate::connection::reopening::Reopener;
@@ -109,6 +110,7 @@ pub(crate) struct SettingsWatch {
     names_told: usize,
     /// When to read again, if the source was too busy to show its defaults, or a [hidden one](hidden_defaults).
     retry_at: Option<Instant>,
+    names_in_views: NamesInViews,
 }
 
 impl SettingsWatch {
@@ -121,6 +123,7 @@ impl SettingsWatch {
             role_names,
             names_told: 0,
             retry_at: None,
+            names_in_views: NamesInViews::default(),
         }
     }
 
@@ -140,9 +143,11 @@ impl SettingsWatch {
         if source.verifier_key.is_some() {
             fingerprints[0] += &passwords::fingerprint(sql, source).await?;
         }
-        if fingerprints == self.last_seen && self.retry_at.is_none_or(|at| Instant::now() < at) {
+        let is_due = self.retry_at.is_some_and(|at| at <= Instant::now()) || !self.names_in_views.is_complete();
+        if fingerprints == self.last_seen && !is_due {
             return Ok(false);
         }
+        self.names_in_views.search(sql).await?;
         let has_changed = match self.read_all(fingerprints.clone(), sql, source).await {
             Err(Interruption::Reconnect(why)) if !self.settings.defaults.is_empty() => {
                 tracing::warn!("the source's defaults cannot be read, so only its roles are followed: {why}");
@@ -159,7 +164,7 @@ impl SettingsWatch {
     async fn read_roles(&mut self, sql: &mut Connection, source: &Source) -> Result<bool> {
         let Defaults { mut roles, .. } = sql.ask_names(&defaults_query()).await?;
         roles.built_in_values.extend(self.settings.roles.built_in_values.clone());
-        complete(&mut roles, sql, source).await?;
+        complete(&mut roles, &self.names_in_views, sql, source).await?;
         self.role_names.add(roles.by_name.keys());
         Ok(std::mem::replace(&mut self.settings.roles, roles) != self.settings.roles)
     }
@@ -168,7 +173,7 @@ impl SettingsWatch {
     async fn read_all(&mut self, fingerprints: [String; 3], sql: &mut Connection, source: &Source) -> Result<bool> {
         let (known, mut own) = (&self.settings, Connection::with_defaults(&source.server).await?);
         let Defaults { defaults, mut roles, is_worth_retrying } = read_defaults(&mut own, source).await?;
-        complete(&mut roles, sql, source).await?;
+        complete(&mut roles, &self.names_in_views, sql, source).await?;
         let collations = async {
             match fingerprints[1] == self.fingerprints[1] {
                 true => Ok(known.collations.clone()),
@@ -252,8 +257,13 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
 }
 
 /// Adds to the `roles` what `defaults.sql` does not give.
-async fn complete(roles: &mut SourceRoles, sql: &mut Connection, source: &Source) -> Result<()> {
-    hidden_defaults::add_custom_names(roles, sql).await?;
+async fn complete(
+    roles: &mut SourceRoles,
+    in_views: &NamesInViews,
+    sql: &mut Connection,
+    source: &Source,
+) -> Result<()> {
+    hidden_defaults::add_custom_names(roles, in_views, sql).await?;
     match &source.verifier_key {
         Some(key) => passwords::add(roles, key, sql, source).await,
         None => Ok(()),

@@ -175,7 +175,10 @@ pub(crate) async fn run(
         }
         Ok(())
     };
-    Ok(tokio::try_join!(keep_probing(env, source, sql, probes, slot, holder, &marks), while_a_standby)?.0)
+    let senders = Senders::default();
+    let probing = keep_probing(env, source, sql, probes, slot, holder, (&marks, &senders));
+    let listing = async { Ok(senders.keep_listing(&source.server, &slot.standbys).await) };
+    Ok(tokio::try_join!(probing, while_a_standby, listing)?.0)
 }
 
 async fn keep_probing(
@@ -185,7 +188,7 @@ async fn keep_probing(
     probes: mpsc::Sender<Probe>,
     slot: &SlotStatus,
     holder: Option<u32>,
-    marks: &Marks,
+    (marks, senders): (&Marks, &Senders),
 ) -> Result<Infallible> {
     let segment_bytes = wal::segment_bytes(&mut sql).await?;
     let has_idle_timeout = "SELECT to_json(current_setting('idle_replication_slot_timeout', true) IS NOT NULL)";
@@ -206,7 +209,7 @@ async fn keep_probing(
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     let mut warned_at: Option<Instant> = None;
     let (mut sender_seen_at, mut flushed_then, mut busy_looks) = (Instant::now(), Lsn::ZERO, 0);
-    let (mut senders, lists_standbys) = (Senders::default(), holder.is_some() && source.server.hosts().len() == 1);
+    let lists_standbys = holder.is_some() && source.server.hosts().len() == 1;
     if lists_standbys {
         senders.find(&mut sql, &slot.standbys).await?;
     }
@@ -275,7 +278,7 @@ async fn keep_probing(
             tokio::select! {
                 () = sleep_until(until) => break,
                 () = slot.probe_wanted.notified() => {}
-                () = slot.standbys.wanted.notified() => {
+                () = slot.standbys.wanted.notified(), if !senders.are_listed_apart() => {
                     senders.list(&mut sql, &slot.standbys).await?;
                     continue;
                 }

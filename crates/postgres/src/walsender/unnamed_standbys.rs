@@ -12,14 +12,18 @@
 //! even if its sender has gone: that is also what a cut link or a promotion looks like.
 //!
 //! It costs the source a query a second, and while a standby owes something one for each question
-//! that a named one would get. They go through the prober's connection.
+//! that a named one would get. Those have a connection of their own, since the prober's may be
+//! waiting for the source's disk, and commits that are flushed already must not wait for that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use freshet_net::sql_client::Server;
 use freshet_types::Lsn;
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::Result;
@@ -29,6 +33,8 @@ use crate::connection::Connection;
 const SEGMENT_BYTES_MIN: u64 = 1 << 20;
 /// They also flush when a keepalive asks for a reply, but not twice within this time.
 const PROMPT_MOVE_MAX: Duration = Duration::from_millis(1500);
+/// A login that the source refuses is a line in its log.
+const LOGIN_PAUSE: Duration = Duration::from_secs(10);
 
 /// How far each standby that the primary was sending to had received, some time after `asked`.
 #[derive(Clone)]
@@ -59,11 +65,37 @@ impl Listings {
 
 /// The prober's side: the primary's senders that may be standbys', each with a name for people, and whether it surely is.
 #[derive(Default)]
-pub(super) struct Senders(BTreeMap<u32, (String, bool)>);
+pub(super) struct Senders {
+    found: watch::Sender<BTreeMap<u32, (String, bool)>>,
+    are_listed_apart: AtomicBool,
+}
 
 impl Senders {
+    /// Whether [`Senders::keep_listing`] has a connection. If not, the prober must give the listings that are wanted.
+    pub fn are_listed_apart(&self) -> bool {
+        self.are_listed_apart.load(Relaxed)
+    }
+
+    /// Gives the listings that are wanted, from when a sender has been found.
+    pub async fn keep_listing(&self, server: &Server, listings: &Listings) -> Infallible {
+        loop {
+            let _ = self.found.subscribe().wait_for(|found| !found.is_empty()).await;
+            let _: Result<Infallible> = async {
+                let mut sql = Connection::for_sql(server).await?;
+                self.are_listed_apart.store(true, Relaxed);
+                loop {
+                    listings.wanted.notified().await;
+                    self.list(&mut sql, listings).await.inspect_err(|_| listings.wanted.notify_one())?;
+                }
+            }
+            .await;
+            self.are_listed_apart.store(false, Relaxed);
+            sleep(LOGIN_PAUSE).await;
+        }
+    }
+
     /// Looks for senders. That reads the state of all the server's processes, so it is done seldom.
-    pub async fn find(&mut self, sql: &mut Connection, listings: &Listings) -> Result<()> {
+    pub async fn find(&self, sql: &mut Connection, listings: &Listings) -> Result<()> {
         const QUERY: &str = "
             SELECT coalesce(json_object_agg(pid, json_build_array(
                 CASE WHEN slot_name IS NULL THEN format('of sender %s', pid) ELSE format('of slot %s', slot_name) END,
@@ -72,7 +104,7 @@ impl Senders {
             WHERE NOT pg_is_in_recovery() AND application_name NOT IN ('freshet', 'pg_basebackup', 'pg_receivewal')
                 AND CASE WHEN state IS NULL THEN slot_type = 'physical'
                          ELSE replay_lsn IS NOT NULL AND slot_type IS DISTINCT FROM 'logical' END";
-        self.0 = sql.ask(QUERY).await?;
+        self.found.send_replace(sql.ask(QUERY).await?);
         self.list(sql, listings).await
     }
 
@@ -83,11 +115,15 @@ impl Senders {
             FROM pg_stat_get_wal_senders() LEFT JOIN pg_replication_slots ON active_pid = pid,
                  coalesce(flush_lsn, restart_lsn) AS received
             WHERE received IS NOT NULL";
-        let asked = Instant::now();
-        let by_sender: BTreeMap<u32, u64> = if self.0.is_empty() { BTreeMap::new() } else { sql.ask(QUERY).await? };
-        let listed = self.0.iter().filter_map(|(pid, (name, _))| Some((name.clone(), Lsn(*by_sender.get(pid)?))));
-        let certain = self.0.values().filter(|(_, is_certain)| *is_certain).map(|(name, _)| name.clone()).collect();
-        listings.latest.send_replace(Some(Listing { asked, received: listed.collect(), certain }));
+        let (asked, found) = (Instant::now(), self.found.borrow().clone());
+        let by_sender: BTreeMap<u32, u64> = if found.is_empty() { BTreeMap::new() } else { sql.ask(QUERY).await? };
+        let listed = found.iter().filter_map(|(pid, (name, _))| Some((name.clone(), Lsn(*by_sender.get(pid)?))));
+        let certain = found.values().filter(|(_, is_certain)| *is_certain).map(|(name, _)| name.clone()).collect();
+        let listing = Listing { asked, received: listed.collect(), certain };
+        // The other connection may have overtaken this one.
+        if listings.latest.borrow().as_ref().is_none_or(|latest| latest.asked <= asked) {
+            listings.latest.send_replace(Some(listing));
+        }
         Ok(())
     }
 }

@@ -168,6 +168,16 @@ fn an_upstream_that_starves_its_jobs_is_left() {
 }
 
 #[test]
+fn a_relay_that_is_catching_up_after_an_outage_is_left_its_link() {
+    let mut story = Story::settled(&[replica(), decoder()]);
+    (story.upstreams[0].speed, story.upstreams[1].is_silent) = (STILL, true);
+    assert!(story.turns_in(60_000).is_empty());
+    story.upstreams[1] = Upstream { speed: u32::MAX.into(), ..decoder() };
+    story.upstreams[0].speed = 500;
+    assert_eq!(story.turns_in(60_000), [0usize; 0]);
+}
+
+#[test]
 fn a_relay_whose_full_link_we_would_share_is_left_only_on_trial_and_ever_more_seldom() {
     let mut story = Story::settled(&[replica(), Upstream { shares_full_link: true, ..decoder() }]);
     story.upstreams[0].lacks_spools = true;

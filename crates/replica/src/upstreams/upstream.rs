@@ -26,6 +26,8 @@ const SPOOLS_STARVED_AFTER: Duration = Duration::from_secs(5);
 /// lasts this much longer than it takes to return, and the next comes when the relay is so many times as late.
 const TRIAL_EXTENSION: Duration = SPOOLS_LATE_AFTER;
 const TRIAL_BACKOFF: u32 = 4;
+/// A relay that will have caught up within this time, as after an outage, is left its link.
+const CATCH_UP_MAX: Duration = Duration::from_secs(30);
 /// Long enough for a relay that is well to get a new term's first frame, or to begin its base backup.
 const SUPERSEDED_AFTER: Duration = Duration::from_secs(5);
 /// An upstream with no vouch has just started, and gives way only to a vouch that is younger than this.
@@ -174,7 +176,8 @@ impl Upstream {
     pub fn grade(&self, own: &Own) -> Grade {
         let outage = self.to_ours.since.saturating_sub(own.fed_at).min(OUTAGE_CREDIT_MAX);
         let patience = outage + if self.report.is_relaying { DETOUR_MAX } else { LATE_AFTER };
-        let starves_jobs = own.now > self.to_newest_spools.since + self.spools_patience;
+        let is_catching_up = self.report.is_relaying && self.to_newest_spools.closes_within(CATCH_UP_MAX, own.now);
+        let starves_jobs = own.now > self.to_newest_spools.since + self.spools_patience && !is_catching_up;
         if !self.is_audible(own.now) {
             Grade::Silent
         } else if self.report.route.contains(&own.route_id) {
@@ -196,12 +199,22 @@ impl Upstream {
 struct Chase {
     goal: Lsn,
     since: Duration,
+    /// How far the position was behind the other at `since`, and how far it is now.
+    first_gap: u64,
+    gap: u64,
 }
 
 impl Chase {
     fn advance(&mut self, position: Lsn, target: Lsn, now: Duration) {
+        self.gap = target.0.saturating_sub(position.0);
         if position >= self.goal.min(target) {
-            *self = Chase { goal: target, since: now };
+            (self.goal, self.since, self.first_gap) = (target, now, self.gap);
         }
+    }
+
+    /// Whether the gap has been closing fast enough to be gone so long after the chase began.
+    fn closes_within(&self, time: Duration, now: Duration) -> bool {
+        let closed = self.first_gap.saturating_sub(self.gap) as f64;
+        closed * time.as_secs_f64() > self.first_gap as f64 * (now - self.since).as_secs_f64()
     }
 }

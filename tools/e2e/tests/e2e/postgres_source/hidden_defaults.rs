@@ -3,7 +3,7 @@
 use super::locales::answer;
 use super::promises::PGOUTPUT;
 use super::{Trio, decoder_as};
-use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, connect, sql, wait_for};
 
 const SCHEMA: &str = "
     CREATE ROLE ann LOGIN IN ROLE pg_read_all_data;
@@ -94,4 +94,24 @@ async fn a_search_path_that_cannot_be_learned_refuses_only_what_depends_on_it() 
         trio.run("ALTER DATABASE postgres SET search_path = public").await;
         wait_for("an answer", async || answer(&trio.replica_as("ann").await, "TABLE orders").await.ok()).await;
     }
+}
+
+/// A search of all views for the names of settings can take minutes, and the roles are read with those names.
+#[tokio::test]
+async fn a_new_role_has_no_view_searched_again_for_the_settings_that_it_asks_for() {
+    const ASKING: &str = "SELECT current_setting('shop.region', true)";
+    let postgres = server(&["log_statement=all", "shop.region=east"], "", true).await;
+    let trio = follow_as_app(postgres, &format!("CREATE VIEW region AS {ASKING}")).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    assert!(reader.simple_query(ASKING).await.is_err(), "the server's value was taken for unset");
+    let searches = || {
+        let log = trio.postgres.log();
+        log.split("LOG:  ").filter(|it| it.contains(":funcid (?:2077|3294)") && it.contains("ev_action")).count()
+    };
+    assert_eq!(searches(), 1);
+
+    trio.run("CREATE ROLE bob LOGIN").await;
+    let url = trio.replica.url().replace("freshet@", "bob@");
+    wait_for("the new role", async || connect(&url).await.ok()).await;
+    assert_eq!(searches(), 1);
 }

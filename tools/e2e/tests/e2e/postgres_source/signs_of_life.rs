@@ -1,7 +1,10 @@
 //! A decoder that is at work keeps its slot, however long one step takes it or the source.
 
+use std::time::Duration;
+
 use freshet_net::status::Duty;
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::timeout;
 
 use super::{ORDERS, Trio, decoder_at};
 use crate::harness::{Node, Postgres, sql, wait_for};
@@ -38,7 +41,7 @@ async fn two_decoders_get_past_a_migration_of_a_million_columns() {
     trio.assert_same("orders").await;
 }
 
-struct Stopped(Pid);
+pub(super) struct Stopped(Pid);
 
 impl Drop for Stopped {
     fn drop(&mut self) {
@@ -46,20 +49,28 @@ impl Drop for Stopped {
     }
 }
 
-/// The prober commits now and then, and so waits for the source's disk. With no standby, only the hold releases frames.
+/// Stops the prober's process for longer than a hold lasts, as a slow sync does when that commits.
+pub(super) async fn stall_the_prober(trio: &Trio) -> Stopped {
+    const PROBER: &str = "SELECT pid FROM pg_stat_activity WHERE query = 'EXECUTE probe' AND wait_event = 'ClientRead'";
+    let source = trio.postgres.connect().await;
+    // One that is stopped in the midst of a statement may hold locks that everybody needs.
+    let stop_while_idle = async || {
+        let process = sql(&source, PROBER).await.pop()?;
+        let stopped = Stopped(Pid::from_raw(process.parse().unwrap()).unwrap());
+        kill_process(stopped.0, Signal::STOP).unwrap();
+        let again = format!("SELECT pg_sleep(2); {PROBER}");
+        let idle = timeout(Duration::from_secs(10), sql(&source, &again)).await.ok()?;
+        idle.contains(&process).then_some(stopped)
+    };
+    wait_for("the prober to be stopped", stop_while_idle).await
+}
+
+/// With no standby decoder, only the hold releases frames.
 #[tokio::test]
 async fn the_hold_on_the_slot_does_not_wait_for_the_probers_connection() {
-    const PROBER: &str = "FROM pg_stat_activity WHERE query = 'EXECUTE probe' AND state = 'idle'";
     let (trio, mut standby) = two_decoders(ORDERS).await;
     standby.kill();
-    let source = trio.postgres.connect().await;
-    let find = async || sql(&source, &format!("SELECT pid {PROBER}")).await.pop();
-    let process = wait_for("the prober", find).await;
-    let stopped = Stopped(Pid::from_raw(process.parse().unwrap()).unwrap());
-    kill_process(stopped.0, Signal::STOP).unwrap();
-    let silence = "clock_timestamp() - state_change";
-    trio.wait_on_source(&format!("{silence} > '2 s' FROM pg_stat_activity WHERE pid = {process}")).await;
-
+    let stopped = stall_the_prober(&trio).await;
     trio.decoder.wait_until("holds the slot", |status| status.duty.is_some()).await;
     assert!(!trio.decoder.log().contains("opened again"), "it has waited for another connection");
     drop(stopped);

@@ -106,9 +106,10 @@ impl<'a> SideReadings<'a> {
             }
             let began = Instant::now();
             let is_due = began >= rested_at && self.mailbox.is_reading_due.load(Relaxed);
-            if self.mailbox.has_catalog_changed.swap(false, Relaxed) || is_due {
+            let is_awaited = self.mailbox.has_catalog_changed.swap(false, Relaxed);
+            if is_awaited || is_due {
                 self.mailbox.is_reading_due.store(false, Relaxed);
-                self.read().await?;
+                self.read(is_awaited).await?;
                 rested_at = Instant::now() + began.elapsed() * REST_FACTOR;
                 sleep(began.elapsed().min(PAUSE_MAX)).await;
             } else {
@@ -123,14 +124,14 @@ impl<'a> SideReadings<'a> {
         let glance = format!("SELECT json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
         in_time(self.sql.execute(&format!("PREPARE side_glance AS {glance}"))).await?;
         self.large_objects.prepare(&mut self.sql).await?;
-        self.read().await
+        self.read(true).await
     }
 
     async fn glance(&mut self) -> Result<()> {
         let [(flushed, snapshot)]: [(String, _); 1] = self.large_objects.look_after(&mut self.sql, GLANCE).await?;
         let has_told = self.overrides.as_ref().map(|told| told.relations.contains(&list_of_large_objects()));
         if has_told != Some(self.large_objects.may_exist()) {
-            return self.read().await;
+            return self.read(true).await;
         }
         let latest = &mut self.mailbox.readings.lock().latest;
         *latest = Moment { number: latest.number, flushed: flushed.parse()?, snapshot };
@@ -138,7 +139,8 @@ impl<'a> SideReadings<'a> {
         Ok(())
     }
 
-    async fn read(&mut self) -> Result<()> {
+    /// Unless the reading `is_awaited`, flushing the WAL up to it is left to the prober, so that no glance waits for the source's disk.
+    async fn read(&mut self, is_awaited: bool) -> Result<()> {
         let sql = &mut self.sql;
         catalog::begin(sql).await?;
         let (flushed, snapshot): (String, _) = sql.ask(GLANCE).await?;
@@ -150,7 +152,7 @@ impl<'a> SideReadings<'a> {
         let [_]: [bool; 1] = self.large_objects.look_after(sql, "SELECT to_json(true); COMMIT").await?;
         overrides.relations.extend(self.large_objects.may_exist().then(list_of_large_objects));
         let (flushed, until) = (flushed.parse()?, wal::inserted(sql).await?);
-        if wal::flushed(sql).await? < until {
+        if is_awaited && wal::flushed(sql).await? < until {
             wal::push(sql, 0).await?;
         }
 

@@ -5,6 +5,7 @@ use std::process::Command;
 use super::super::Trio;
 use super::super::lost_in_restores::put_back;
 use super::super::promises::{allow_for, wait_for_answer, wait_for_log};
+use super::super::signs_of_life::stall_the_prober;
 use super::{another, flags_for, follow, servers, with_patience};
 use crate::harness::link::{Link, State};
 use crate::harness::{Postgres, output_of, sql, wait_for};
@@ -146,6 +147,19 @@ async fn behind_one_address_commits_wait_for_the_standbys_that_the_primary_has()
         link.set(State::Open);
         wait_for_answer(&trio.replica, COUNT, "2").await;
     }
+}
+
+/// The prober commits now and then, and so waits for the source's disk.
+#[tokio::test]
+async fn what_such_a_standby_has_received_does_not_wait_for_the_probers_connection() {
+    let (primary, _standby) = servers(&[]).await;
+    let trio = follow(with_patience(flags_for(&[&primary], ""), "1h"), primary).await;
+    wait_for_log(&trio.decoder, "commits wait until the standby of").await;
+    let reader = trio.catch_up(&trio.replica).await;
+    let _stopped = stall_the_prober(&trio).await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    wait_for("the order", async || (sql(&reader, COUNT).await == ["2"]).then_some(())).await;
+    assert!(!trio.decoder.log().contains("opened again"), "it has waited for another connection");
 }
 
 #[tokio::test]
