@@ -1,6 +1,6 @@
 //! How much a short plan may do before it is given up for a report.
 //!
-//! The bounds are near those of one batch of a streamed read, since neither lets go of its thread.
+//! The bounds are near those of one batch of a streamed read, since neither leaves its thread.
 //! They are also the most that a query can waste before it starts again.
 
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -23,6 +23,8 @@ pub struct Budget {
     pub bytes: Allowance,
     /// The footprint of the answer, which outlasts the run.
     pub answer_bytes: Allowance,
+    /// Whether a row may be read by its key though it is wide, and so may be too large to keep.
+    pub takes_wide_rows: bool,
 }
 
 impl Default for Budget {
@@ -34,6 +36,7 @@ impl Default for Budget {
             comparisons: Allowance(1 << 16),
             bytes: Allowance(2 << 20),
             answer_bytes: Allowance(BATCH_BYTES_MAX),
+            takes_wide_rows: true,
         }
     }
 }
@@ -45,18 +48,14 @@ impl Budget {
     /// For a run that is only a quicker way to what streaming would give, so that little is lost if it is given up.
     pub fn for_a_try() -> Budget {
         let (rows, bytes) = (Allowance(TRIED_ROWS_MAX), Allowance(256 << 10));
-        Budget { lookups: Allowance(128), rows, bytes, answer_bytes: Allowance(256 << 10), ..Budget::default() }
+        let (lookups, answer_bytes) = (Allowance(128), Allowance(256 << 10));
+        Budget { lookups, rows, bytes, answer_bytes, takes_wide_rows: false, ..Budget::default() }
     }
 
     /// Pays for a partition and for one lookup in it. A key that cannot prune is sought in each, and
     /// a miss costs far less than the row that a lookup is priced for.
     pub fn open_partition(&mut self) -> SqlResult<()> {
         self.partitions.spend(1).map(|()| self.lookups.0 += 1)
-    }
-
-    /// Fails if a merge may not keep so many readers, each of which holds pages that no pool counts.
-    pub fn check_open_readers(&self, readers: usize) -> SqlResult<()> {
-        Allowance(128).check(readers)
     }
 }
 
