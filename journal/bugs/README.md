@@ -824,6 +824,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`pg_restore --clean --no-comments` into the source stopped the decoder](restore-without-comments-stops-the-decoder.md)
 - Fixed: [A replica of a restored copy stopped the group that the copy was taken from](restored-copy-stops-the-group.md)
 - Fixed: [A voter that had asked the wrong voters stopped for good, though its group had lost nothing](returning-voter-stops-for-good.md)
+- Fixed: [The roles waited behind a search of all views](roles-wait-behind-a-search-of-all-views.md)
 - Fixed: [A rollback to a savepoint ends a `FOR UPDATE` portal that was bound before it](rollback-ends-an-older-locking-portal.md)
 - Fixed: [A job that filled a node's disk within a savepoint stopped it, even once that was rolled back and the rest had committed](rollback-to-a-savepoint-leaves-a-node-full.md)
 - Fixed: [A job that uses up a follower's quota to the last byte stops it, even once it is rolled back](rolled-back-job-leaves-a-quota-used-up.md)
@@ -912,6 +913,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A window's `first_value` was copied for each row, outside the budget](first-value-is-copied-outside-the-budget.md)
 - Fixed: [A fold that renumbered copied rows hid them from probes](fold-that-renumbers-copied-rows-hides-them-from-probes.md)
 - Fixed: [Followers stayed with a relay that starved their jobs](followers-stay-with-a-relay-that-starves-jobs.md)
+- Fixed: [Followers stayed with a relay whose disk stalled](followers-stay-with-a-relay-whose-disk-stalls.md)
 - Fixed: [Wide rows that have been freed take up much of a small replica's budget](freed-wide-rows-stay-in-every-arena.md)
 - Fixed: [Wide rows that were rolled back during a compaction kept their room on the disk](garbage-deleted-by-name-keeps-its-room.md)
 - Fixed: [A statement could get `53200` without having waited for memory](gatherer-inherits-an-old-wait-in-vain.md)
@@ -1013,6 +1015,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A source and its lone decoder that are restored from one moment can cost a needless copy of all tables](source-and-decoder-restored-together-now-cost-a-full-copy.md)
 - Fixed: [After a restart of the source, commits waited for the WAL of old transactions](source-restart-makes-commits-wait-for-old-wal.md)
 - Fixed: [Loading a table with many optional columns takes a replica over its budget](sparse-columns-exceed-replica-memory.md)
+- Fixed: [A stalled sync on the source held back commits that were flushed already](stalled-sync-holds-back-flushed-commits.md)
 - Fixed: [After `pg_surgery`, each reconnect cost a copy until the next commit](surgery-costs-a-copy-at-every-reconnect.md)
 - Fixed: [Built-in primary: the definitions of thousands of tables exceeded `--memory`](table-definitions-overrun-the-primarys-memory.md)
 - Fixed: [A table that an open load had written was taken for empty](table-with-an-open-load-is-taken-for-empty.md)
