@@ -77,6 +77,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](malformed-copy-input-is-loaded.md)
 - Fixed: [With `pgoutput` before 15.15, 16.11 and 17.7, rows that `MERGE` deleted could stay](merge-deletes-rows-that-have-no-identity.md)
 - Fixed: [Behind an address that moved, the decoder stayed with the old primary, and mixed the two servers](moved-address-leaves-decoder-on-old-primary.md)
+- Fixed: [A store that was moved aside was deleted with the last rows of a table that only its stream had](moved-aside-store-is-judged-without-its-stream.md)
 - Fixed: [A slot that somebody had moved on hid a restore, for good](moved-slot-hides-a-restore.md)
 - Fixed: [A slot that was moved by hand could hide a restore, where there was neither a landmark nor WAL to read](moved-slot-hides-a-restore-with-no-wal-to-read.md)
 - Fixed: [With `pgoutput`, after a restart beside a job and a migration, later rows lacked a field](new-sender-misses-half-a-migration.md)
@@ -107,6 +108,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A crash while a transaction with 16,384 or more cuts was being retired could lose a row](retirement-cut-in-two.md)
 - Fixed: [With `pgoutput`, a job that rolled back a savepoint beside a migration lost rows or values](rolled-back-savepoint-loses-a-jobs-later-rows.md)
 - Fixed: [With `pgoutput`, a job that added a column lost its values if another table held its row type](row-type-makes-the-sender-forget-a-new-column.md)
+- **Open:** [`--salvage` of a store that was moved aside refuses a table that was set aside just before the crash](salvage-passes-a-tables-last-rows.md)
 - Fixed: [With `pgoutput`, a savepoint that called `pg_switch_wal()` lost most of its rows](savepoint-is-streamed-as-a-transaction.md)
 - Fixed: [A savepoint that had just begun was taken for aborted](savepoint-that-just-begins-is-taken-for-aborted.md)
 - Fixed: [Rows were lost if a unique index that one transaction had switched off by hand later became the key](second-index-that-was-off-becomes-the-key.md)
@@ -122,6 +124,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table that format 9 had copied was never counted](table-that-format-9-copied-is-never-counted.md)
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
 - Fixed: [The 33rd table to halt was in no kept copy](thirty-third-halted-table-is-in-no-kept-copy.md)
+- **Open:** [A `--trust-disk` that stays in a command line counts again for a disk from before its first use](trust-disk-that-stays-counts-for-an-older-disk.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
 - Fixed: [A savepoint whose transaction the WAL did not name lost its rows after a restart](unnamed-savepoint-is-lost-between-two-cursors.md)
 - Fixed: [A slot that skipped commits was trusted if the WAL before it could not be read](unread-wal-before-a-standbys-slot-passes.md)
@@ -246,6 +249,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A handler caught the error of a row that the source skips](handler-catches-a-row-that-the-source-skips.md)
 - Fixed: [A handler caught an error in an operand that the source never computes](handler-catches-an-error-that-the-source-folds-away.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
+- **Open:** [A function's handler may run where the source's planner drops the failing call, or be skipped where that evaluates it](handler-goes-by-another-plan-than-the-sources.md)
 - Fixed: [A handler did not run for an error that the source has in planning](handler-misses-an-error-of-planning.md)
 - Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](handler-that-only-logs-the-message-is-refused.md)
 - Fixed: [A function that ignores a set-returning argument gave three rows for one](ignored-set-argument-gives-extra-rows.md)
@@ -530,6 +534,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
 - Fixed: [The catalog's checkpoint kept an excluded default whose column number an open transaction had reused](checkpoint-keeps-a-default-whose-column-number-is-reused.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
+- Fixed: [Comments on excluded things' constraints, checks of whole rows and generated expressions reached replicas](comments-on-excluded-constraints-reach-replicas.md)
 - **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
 - Fixed: [The count of reports told a role how many rows a view or a function hides](count-of-reports-tells-of-hidden-rows.md)
 - Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](crash-in-the-cap-wipes-the-trace-of-a-protection.md)
@@ -598,6 +603,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A later error in a pipeline undid DISCARD ALL](pipelined-discard-all-is-undone.md)
 - **Open:** [To plan a copy's query, PostgreSQL runs a function in the table's index, and not always with its owner's rights](planning-a-copy-runs-a-users-function.md)
 - Fixed: [A policy showed later rows by a privilege that had been revoked](policy-goes-by-a-revoked-privilege.md)
+- Fixed: [A policy went by the grants of a sequence or an unlogged table that had been swapped out](policy-goes-by-a-swapped-objects-grants.md)
+- **Open:** [A policy that looks in `pg_class` for the name of an index, a sequence or an unlogged table is about a second late](policy-goes-by-an-indexs-older-name.md)
 - Fixed: [A policy on a whole row ignored an excluded column](policy-on-a-partial-row.md)
 - Fixed: [A policy's error quoted a hidden row](policys-error-quotes-a-hidden-row.md)
 - Fixed: [A policy's function went by memberships older than the rows](policys-function-goes-by-old-memberships.md)
@@ -618,6 +625,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With credentials, a login that was no role read every table unless a list said otherwise](roles-txt-with-a-bom-opens-the-first-login.md)
 - Fixed: [A table that was rotated unseen, and then got a new owner, was replicated](rotated-table-with-a-new-owner-escapes-its-exclusion.md)
 - Fixed: [Row security was bypassed through partitions and children](row-security-partitions-readable.md)
+- **Open:** [`--salvage` shows materialized views, defaults, checks and comments of what was excluded after the copy was made](salvage-shows-copies-of-what-was-excluded-later.md)
 - Fixed: [Sequences escaped the rules of other relations](sequences-escape-the-rules-of-relations.md)
 - Fixed: [While a table is set aside, a replica's disk keeps values that are excluded later](set-aside-table-keeps-later-excluded-values-for-ever.md)
 - Fixed: [A policy beside `set_config` saw the last tenant](set-config-leaves-policies-the-last-tenant.md)
