@@ -19,7 +19,8 @@ Only the last was built, so the others have arguments and no numbers.
 | Count every table now and then | It would scan sources on which nothing has happened |
 | **A count of its own, which reopens the balance and leaves the table's state alone** | |
 
-The arithmetic is that of the other count. But a table that streams does not note its small writers, so each commit is held against the one count that is under way.
+A table that streams does not note its small writers, so each commit is held against the one count that is under way. The decoder adds up those that the count misses, and sends the new balance at the end.
+At first it wiped the balance at the start, as the other count does, and [that was wrong](bugs/interrupted-count-switches-off-the-check-for-repeated-keys.md).
 A table stays due in the stored catalog until its count is kept.
 
 Where the sign is sharp, readers still wait: a transaction that has both written and rewritten a table ran no `VACUUM FULL`.
@@ -29,7 +30,7 @@ index in whose order PostgreSQL loses nothing. Any writer that is no younger is 
 
 ## What it costs
 
-One connection scans one table at a time, and then rests four times as long. No table is counted twice in ten seconds, and none while any is being copied.
+One connection scans one table at a time, and then rests four times as long. No table is counted twice in ten seconds, and no count begins while a large table is being copied.
 Each count leaves a landmark, and has each replica count the table too. Readers of a small table wait for that, as after `REINDEX`.
 
 In one run, a row that `794afb5a` had kept after `pg_surgery` was gone 2 s after the upgrade, and the sound table beside it was not copied.

@@ -49,8 +49,9 @@ Scans begin 5 s after a migration, so that one serves a whole burst. While one i
 | A column with a table's row type comes and goes while the decoder is down | Reproduced. The comparison finds it |
 | pg_repack swaps in a file beside a job that rolls back a savepoint, and then alters that table | Reproduced. The comparison finds it |
 | A bare index becomes the identity, is dropped concurrently beside a purge, and the key returns, all between two readings | Reproduced. Its only trace is that of a `GRANT`, which must cost no comparison. Only deletes are lost, so the table is counted if the decoder was away or an index has gone |
-| A migration commits while the slot is being made, beside a job that later rolls back a savepoint | Open |
-| Only a published but excluded table holds a type, a sender begins within its migration, and a chosen table takes the type up later | Open. The comparison finds only rows that were written before it |
-| Behind a standby, an orphaned savepoint's parent shows without its rows | Open. They come once the oldest open transaction has ended |
+| A migration commits while the slot is being made, beside a job that later rolls back a savepoint | Reproduced: 0 of 100 rows came. The window is the whole last wait of the slot, and not milliseconds. A table whose catalog rows or listing [have an id of that time](../crates/translate/src/polling/slot_making.rs) now counts as migrated |
+| Only a published but excluded table holds a type, a sender begins within its migration, and a chosen table takes the type up later | Reproduced. The comparison could find only rows that were written before it. So a table that takes up a type which was written between the slot's `catalog_xmin` and the sender's start awaits a new sender |
+| Behind a standby, an orphaned savepoint's parent shows without its rows | Reproduced. Before the commit of an older transaction, the standby is now asked whether the stream's id has committed. If so, replicas wait until the stream ends or proves an orphan |
 
-Wrong rows show until the comparison. A table that is migrated more often than it can be read stays due, and so do all while copies never pause.
+Wrong rows show until the comparison. A table that is migrated more often than it can be read stays due.
+Behind a standby, a parent that has no rows but its orphan's is never sent. So later commits can show without that transaction, until the oldest open one has ended or an older one commits.

@@ -16,5 +16,6 @@
   `nor_is_it_while_every_reading_misses_a_commit_that_may_be_a_migration` now checks. It was undone.
 - **Not tried:** To count a migration as a faint sign unless it leaves [a namesake's trace](type-hides-in-the-count-of-entries.md). Only the fingerprint tells of a view's column or an enum's label that
   is renamed and renamed back, and only the count of a short-lived table that hides nothing, so each of those needs a trace of its own first.
+- **Narrowed:** After 10 s of lag the decoder's `status` names this cause, and its `/health` fails.
 - **Test:** `migrations_that_write_rows_and_are_overtaken_stop_no_replica_beside_commits_out_of_order` in `tools/e2e/tests/e2e/postgres_source/short_lived.rs`, which is expected to fail.
 - **Cost:** none, since nothing has changed.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::TableSchema;
+use super::snapshot::XidRange;
 
 /// Beyond this many, the next is merged into the last, which puts more senders in doubt.
 const UNLOCKED_MAX: usize = 64;
@@ -74,6 +75,8 @@ pub struct LogicalSender {
     pub(crate) restart: Lsn,
     /// and decodes the transactions that end from here on.
     start: Lsn,
+    /// Any transaction in whose middle it has begun to read is among these.
+    pub(crate) may_be_amid: XidRange,
     /// The types that it may print as they once were.
     stale_types: BTreeSet<Oid>,
     /// The slot's `restart_lsn` lately. No transaction that is yet to be sent began before it.

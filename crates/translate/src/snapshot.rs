@@ -27,6 +27,20 @@ impl SourceSnapshot {
     }
 }
 
+/// The transaction ids from `start` on and before `end`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct XidRange {
+    pub start: u64,
+    pub end: u64,
+}
+
+impl XidRange {
+    /// The catalog has only the low half of an id, so one from before a wraparound may be taken for these.
+    pub(crate) fn contains(self, xid: SourceXid) -> bool {
+        u64::from(xid.wrapping_sub(self.start as SourceXid)) < self.end.saturating_sub(self.start)
+    }
+}
+
 /// Which transactions a copy sees.
 #[derive(Clone)]
 pub enum CopySnapshot {

@@ -517,7 +517,7 @@ impl Tables {
     /// Tells each copy of a table that the transaction has written. One starts again if it may have its rows twice.
     pub(super) fn check_copies(&mut self, log: &mut Sequencer, committing: &mut Transaction, commit_start: Lsn) {
         let was_streamed = committing.commit_start.replace(commit_start).is_none();
-        self.counts.discount_in_background(log, committing, commit_start);
+        self.counts.add_to_background(committing, commit_start);
         for &oid in &committing.written {
             if let Some(table) = log.catalog().tables.get(&oid).filter(|table| !table.schema.key.is_empty())
                 && let Some(copy) = table.ranged_copy()

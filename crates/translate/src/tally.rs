@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use freshet_types::balance::{self, Entry};
 use freshet_types::change::positioned;
-use freshet_types::{Lsn, TableId};
+use freshet_types::{Lsn, Op, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::pile::{Block, Pile};
@@ -83,12 +83,12 @@ impl Tally {
 
     /// What the changes so far do to this table, with those that are still `pending`.
     pub fn net(&self, table: TableId, pending: &[u8]) -> i64 {
-        [self.whole_totals(), &nets(pending)].into_iter().filter_map(|nets| nets.get(&table)).sum()
+        self.whole_totals().get(&table).unwrap_or(&0) + ops_on(table, pending).map(balance::net_of).sum::<i64>()
     }
 
     /// Whether the changes so far, or those that are still `pending`, write this table.
     pub fn has(&self, table: TableId, pending: &[u8]) -> bool {
-        self.whole_totals().contains_key(&table) || nets(pending).contains_key(&table)
+        self.whole_totals().contains_key(&table) || ops_on(table, pending).next().is_some()
     }
 
     /// What replicas must be told just after the commit.
@@ -128,6 +128,11 @@ impl Tally {
     }
 }
 
+fn ops_on(table: TableId, changes: &[u8]) -> impl Iterator<Item = Op> {
+    let changes = positioned(Lsn::ZERO, changes).map(|change| change.expect("the changes were encoded here").1);
+    changes.filter(move |change| change.table == table).map(|change| change.op)
+}
+
 /// For each table that the changes write, by how many rows it grows.
 fn nets(changes: &[u8]) -> BTreeMap<TableId, i64> {
     // Neighbours are mostly of one table, so they are summed before the map is searched.
@@ -145,7 +150,7 @@ fn nets(changes: &[u8]) -> BTreeMap<TableId, i64> {
 
 #[cfg(test)]
 mod tests {
-    use freshet_types::{Change, Op};
+    use freshet_types::Change;
 
     use super::*;
 

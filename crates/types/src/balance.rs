@@ -42,7 +42,7 @@ pub enum Entry {
     Recount,
     /// The table's id is no longer in use.
     Close,
-    /// The balance is zero, and need not add up until `Compare`. The table goes on answering.
+    /// The balance is zero, and need not add up until `Compare`. That follows in the same commit.
     Reopen,
     /// The balance has the source's count, against which the table is to be counted next.
     Compare,

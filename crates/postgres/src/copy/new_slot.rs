@@ -17,6 +17,8 @@
 
 use std::time::Duration;
 
+use freshet_translate::pgoutput::Oid;
+use freshet_translate::{SlotMaking, XidRange};
 use freshet_types::Lsn;
 use postgres_protocol::escape::escape_literal;
 use tokio::time::sleep;
@@ -25,11 +27,16 @@ use tracing::{info, warn};
 use crate::catalog;
 use crate::catalog::fingerprint::Fingerprint;
 use crate::connection::{Connection, wal};
+use crate::history::replay;
 use crate::slot::Slot;
 use crate::{Interruption, Result, Source};
 
 const HAS_FREE_SLOT: &str =
     "SELECT to_json(count(*) < current_setting('max_replication_slots')::int) FROM pg_replication_slots";
+
+/// SQL for the first id that no transaction has yet. A snapshot knows only the latest that has ended.
+pub(crate) const NEXT_XID: &str =
+    "SELECT to_json(next::text::int8 + age(next::xid)) FROM pg_snapshot_xmax(pg_current_snapshot()) AS next";
 
 const ATTEMPTS_MAX: u32 = 3;
 const ADVANCE_PAUSE: Duration = Duration::from_millis(200);
@@ -63,6 +70,23 @@ pub(crate) async fn make(slot: &mut Slot<'_>, source: &Source) -> Result<Lsn> {
         info!("the catalog changed while the slot was made, and no second slot is free, so it is made again");
         slot.connection.execute(&format!("SELECT pg_drop_replication_slot({})", escape_literal(&source.slot))).await?;
     }
+}
+
+/// Call this after the first reading of the catalog. The transactions from `start` on have begun since before [`make`].
+pub(crate) async fn look_back(
+    sql: &mut Connection,
+    source: &Source,
+    publication: Oid,
+    start: u64,
+) -> Result<SlotMaking> {
+    // Each listing, of a table or of a schema, depends on its publication.
+    let listings = format!(
+        "SELECT coalesce(json_agg(objid::int8), '[]') FROM pg_depend
+         WHERE (refclassid, refobjid) = ('pg_publication'::regclass, {publication})
+             AND age(xmin) BETWEEN 0 AND age('{start}'::xid8::xid)"
+    );
+    let (listings, end) = sql.ask_each(&format!("{listings}; {NEXT_XID}")).await?;
+    Ok(SlotMaking { xids: XidRange { start, end }, listings, until: replay::beyond_all_streamed(sql, source).await? })
 }
 
 async fn move_on(slot: &Slot<'_>, source: &Source, sql: &mut Connection, made_at: Lsn) -> Result<Lsn> {

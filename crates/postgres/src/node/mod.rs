@@ -77,6 +77,8 @@ const SETUP_PAUSE_MAX: Duration = Duration::from_secs(600);
 const LIMIT_PERIOD: Duration = Duration::from_secs(5);
 /// A sender often waits for the source's standby. With this much lag, that is worth telling.
 const HELD_BACK_SECONDS: f64 = 3.0;
+/// After this much lag, migrations that keep replicas at one commit make the decoder unhealthy.
+const STUCK_SECONDS: f64 = 10.0;
 
 struct Node {
     shell: Shell,
@@ -251,6 +253,15 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
+            Phase::Streaming
+                if self.status.are_replicas_stuck.load(Relaxed) && status.lag_seconds > Some(STUCK_SECONDS) =>
+            {
+                Some(
+                    "the source's catalog changes so often that it is known at no commit; \
+                 pause the migrations, or use --read wal if the server allows it"
+                        .into(),
+                )
+            }
             Phase::Streaming => self.status.late_standby.stoppage().or_else(|| self.status.slot.nears_servers_cap()),
         };
         status.duty = match &followed {

@@ -21,15 +21,11 @@ use crate::catalog;
 use crate::catalog::poller::{CatalogPoller, Mailbox, PollerConnection};
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::Connection;
-use crate::copy::new_slot;
+use crate::copy::new_slot::{self, NEXT_XID};
 use crate::history::{self, landmark};
 use crate::slot::ownership::Witness;
 use crate::slot::{Slot, claim};
 use crate::{Interruption, Result, Source, preflight, publication};
-
-/// SQL for the first id that no transaction has yet. A snapshot knows only the latest that has ended.
-const NEXT_XID: &str =
-    "SELECT to_json(next::text::int8 + age(next::xid)) FROM pg_snapshot_xmax(pg_current_snapshot()) AS next";
 
 /// Leaves the sequencer at the start of a new slot, and returns a connection for the stream's poller.
 ///
@@ -135,11 +131,16 @@ async fn make_slot(
     settings: Option<DatabaseSettings>,
 ) -> Result<()> {
     *status.phase.lock() = Phase::AwaitingSlot;
+    let first_xid = if source.reads_wal() { None } else { Some(outlet.sql.ask(NEXT_XID).await?) };
     let start = outlet.meanwhile(log, new_slot::make(slot, source)).await??;
     let (mut sql, precedent) = (Connection::for_sql(&source.server).await?, Precedent::of(log.catalog()));
     let first_whole_xid = if source.reads_wal() { Some(sql.ask(NEXT_XID).await?) } else { None };
     catalog::begin(&mut sql).await?;
     let (schemas, overrides, rights) = catalog::schemas_and_overrides(&mut sql, source, &precedent).await?;
+    let making = match first_xid {
+        Some(first) => Some(new_slot::look_back(&mut sql, source, log.catalog().publication, first).await?),
+        None => None,
+    };
     drop(sql);
     let mut landmark = landmark::leave(&mut outlet.sql).await?;
     if landmark.fates.is_empty() {
@@ -149,6 +150,7 @@ async fn make_slot(
 
     info!(tables = schemas.len(), at = %start, "copying from the source");
     log.begin_copy_of_all(schemas);
+    making.inspect(|making| making.note(log));
     let catalog = log.catalog_mut();
     (catalog.is_whole, catalog.lineage, catalog.first_whole_xid) = (true, Some(lineage), first_whole_xid);
     catalog.kept_off_before.forget_columns();

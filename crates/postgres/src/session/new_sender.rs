@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_translate::Translator;
 use freshet_translate::pgoutput::Oid;
+use freshet_translate::{Translator, XidRange};
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -50,15 +50,26 @@ struct Awaited {
     are_all: bool,
 }
 
-/// The server's `server_version_num`, and the slot's `restart_lsn` and `confirmed_flush_lsn`.
-pub(super) async fn read_slot(sql: &mut Connection, source: &Source) -> Result<(u32, Lsn, Lsn)> {
+/// What the source says of our logical slot.
+pub(super) struct SlotState {
+    /// The server's `server_version_num`.
+    pub version: u32,
+    pub restart: Lsn,
+    confirmed: Lsn,
+    /// The transactions that have ended since its `catalog_xmin`.
+    pub recent: XidRange,
+}
+
+pub(super) async fn read_slot(sql: &mut Connection, source: &Source) -> Result<SlotState> {
     let query = format!(
         "SELECT json_build_array(current_setting('server_version_num')::int,
-                                 coalesce(restart_lsn - '0/0', 0), coalesce(confirmed_flush_lsn - '0/0', 0))
-         FROM (SELECT) AS one LEFT JOIN pg_replication_slots ON slot_name = {}",
+                                 coalesce(restart_lsn - '0/0', 0), coalesce(confirmed_flush_lsn - '0/0', 0),
+                                 next::text::int8 + coalesce(age(next::xid) - age(catalog_xmin), 0), next::text::int8)
+         FROM pg_snapshot_xmax(pg_current_snapshot()) AS next LEFT JOIN pg_replication_slots ON slot_name = {}",
         slot::name_in_sql(source, FrontEnd::Pgoutput)
     );
-    sql.ask(&query).await.map(|(version, restart, confirmed)| (version, Lsn(restart), Lsn(confirmed)))
+    let (version, restart, confirmed, start, end) = sql.ask(&query).await?;
+    Ok(SlotState { version, restart: Lsn(restart), confirmed: Lsn(confirmed), recent: XidRange { start, end } })
 }
 
 impl NewSender {
@@ -89,7 +100,7 @@ impl NewSender {
             Vec::from_iter(log.unsettled_tables().filter(|it| tables.awaits_sender(it)).map(|it| it.schema.oid));
         tables.may_await_sender = !waiting.is_empty();
         // It must be read first, so that the stream has made durable what the last look noted.
-        let (_, _, confirmed) = read_slot(sql, source).await?;
+        let confirmed = read_slot(sql, source).await?.confirmed;
         let (age, least) = (self.started_at.elapsed(), *life.0.lock());
         if age >= least && tables.is_new_sender_due(log, confirmed) {
             *life.0.lock() = if age > least + CALM { LIFE_MIN } else { (2 * least).clamp(LIFE_MIN, LIFE_MAX) };

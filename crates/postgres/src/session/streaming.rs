@@ -100,6 +100,7 @@ impl Translation<'_> {
             }
 
             let Translation { session, translator, outlet, copies, mailbox, .. } = &mut self;
+            session.status.are_replicas_stuck.store(translator.readings.are_replicas_stuck, Relaxed);
             session.status.jobs.look(translator, &mut outlet.sql).await?;
             if let Some(copied) = copied {
                 copies.take(copied, translator).await;

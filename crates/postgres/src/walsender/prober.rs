@@ -6,7 +6,7 @@
 //! that has been inserted. The sender reads only what is flushed, so we flush what has been left for a while.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_env::Env;
@@ -56,6 +56,10 @@ pub(crate) struct Probe {
     pub time: Timestamp,
 }
 
+/// A prepared transaction has no process, and then no later one is named in its place.
+const OLDEST_PROCESS: &str = "SELECT to_json(coalesce(min(pid), 0)) FROM pg_stat_get_activity(NULL)
+                              WHERE backend_xid = pg_snapshot_xmin(pg_current_snapshot())::xid";
+
 /// What the source last said of the slot.
 #[derive(Default)]
 pub(crate) struct SlotStatus {
@@ -65,6 +69,8 @@ pub(crate) struct SlotStatus {
     pub restart: AtomicU64,
     /// The server's `max_slot_wal_keep_size`. Zero if that is not set, or not known yet.
     servers_cap_bytes: AtomicU64,
+    /// The server's process with the oldest open transaction, while that cap is near. Zero if none is known.
+    oldest_process: AtomicU32,
     /// It is confirmed no further, so that a second node can go on from it.
     pub confirmable: AtomicU64,
     /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
@@ -99,9 +105,11 @@ impl SlotStatus {
     pub fn nears_servers_cap(&self) -> Option<String> {
         let (held_bytes, cap_bytes) = (self.retained_bytes.load(Relaxed), self.servers_cap_bytes.load(Relaxed));
         (cap_bytes > 0 && held_bytes > cap_bytes / 4 * 3).then(|| {
+            let process = Some(self.oldest_process.load(Relaxed)).filter(|&process| process != 0);
+            let whose = process.map(|process| format!(", that of process {process}")).unwrap_or_default();
             format!(
                 "our slot holds {} MB of WAL, and the source gives it up at {} MB, which costs a fresh copy; \
-                 end its oldest open transaction, or raise max_slot_wal_keep_size",
+                 end its oldest open transaction{whose}, or raise max_slot_wal_keep_size",
                 held_bytes / 1_000_000,
                 cap_bytes / 1_000_000
             )
@@ -245,6 +253,8 @@ async fn keep_probing(
                 sql.ask(&format!("SELECT json_build_array(EXISTS (SELECT FROM {waiting}), {cap})")).await?;
             slot.is_held_back.store(is_held_back, Relaxed);
             slot.servers_cap_bytes.store(cap_bytes, Relaxed);
+            let process = if slot.nears_servers_cap().is_some() { sql.ask(OLDEST_PROCESS).await? } else { 0 };
+            slot.oldest_process.store(process, Relaxed);
             if lists_standbys {
                 senders.find(&mut sql, &slot.standbys).await?;
             }

@@ -24,6 +24,12 @@ pub(crate) async fn after_commit(sql: &mut Connection, xid: SourceXid, subxids: 
     so_far(sql, subxids).await
 }
 
+/// Those of these transactions or subtransactions whose changes show.
+pub(crate) async fn committed_among(sql: &mut Connection, xids: &[SourceXid]) -> Result<Vec<SourceXid>> {
+    let statuses = statuses(sql, xids).await?;
+    Ok(xids.iter().zip(statuses).filter(|&(_, status)| status == b'c').map(|(&xid, _)| xid).collect())
+}
+
 /// One that the source has forgotten, or has yet to come to, is not among them.
 pub(crate) async fn aborted_among(sql: &mut Connection, xids: &[SourceXid]) -> Result<Vec<SourceXid>> {
     let query = format!(

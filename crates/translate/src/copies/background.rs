@@ -9,8 +9,9 @@
 //! | an extension has been made, with `pgoutput` | `pg_surgery`, which may have been dropped again |
 //! | an earlier release has stored it | rows that this release would not have lost, and the lack of a balance |
 //!
-//! Invariant: a table stays due until its count has been kept, so one that a session leaves half
-//! done, with a balance that means nothing, is made again by the next.
+//! The decoder adds up the commits that the count's snapshot misses, and tells replicas only the total.
+//!
+//! Invariant: until a count has been kept, its table stays due, and its old balance stays in force.
 
 use freshet_types::Lsn;
 use freshet_types::balance::Entry;
@@ -36,12 +37,10 @@ impl Counts {
     }
 
     /// The snapshot must see every commit that has gone by.
-    pub(crate) fn begin_in_background(&mut self, log: &mut Sequencer, oid: Oid, snapshot: CopySnapshot) {
+    pub(crate) fn begin_in_background(&mut self, log: &Sequencer, oid: Oid, snapshot: CopySnapshot) {
         let Replicated { id, schema, .. } = &log.catalog().tables[&oid];
-        let count = BackgroundCount { oid, id: *id, file: schema.file, extensions_made: self.extensions_made };
-        log.table_mut(oid).expect("it was just read").counted_after = None;
-        log.commit_catalog();
-        log.commit_entries(&[(count.id, Entry::Reopen)]);
+        let count =
+            BackgroundCount { oid, id: *id, file: schema.file, extensions_made: self.extensions_made, unseen_rows: 0 };
         self.snapshots.insert(oid, snapshot);
         self.background = Some(count);
     }
@@ -54,10 +53,16 @@ impl Counts {
         })
     }
 
-    /// [`Counts::discount`] for the count in the background, whose table's writers are not noted.
-    pub(crate) fn discount_in_background(&mut self, log: &mut Sequencer, committing: &Transaction, commit_start: Lsn) {
-        if let Some(count) = self.background.filter(|_| self.is_counting_in_background(log)) {
-            self.discount(log, count.oid, committing, commit_start);
+    /// Adds a committing transaction's rows to the count in the background, if that misses them. If a standby's
+    /// snapshot does not tell, the count is void.
+    #[inline]
+    pub(crate) fn add_to_background(&mut self, committing: &Transaction, commit_start: Lsn) {
+        let Some(count) = &mut self.background else { return };
+        let (oid, net) = (count.oid, committing.net_rows(count.id));
+        match self.snapshots[&oid].sees(committing.id, commit_start..=commit_start) {
+            Some(false) => count.unseen_rows += net,
+            None if net != 0 => self.end(oid),
+            _ => {}
         }
     }
 
@@ -65,7 +70,8 @@ impl Counts {
     pub fn end_in_background(&mut self, log: &mut Sequencer, rows: Option<u64>) {
         let Some(count) = self.background else { return };
         if let Some(rows) = rows.filter(|_| self.is_counting_in_background(log)) {
-            log.commit_entries(&[(count.id, Entry::Add(rows as i64)), (count.id, Entry::Compare)]);
+            let entries = [Entry::Reopen, Entry::Add(rows as i64 + count.unseen_rows), Entry::Compare];
+            log.commit_entries(&entries.map(|entry| (count.id, entry)));
             log.table_mut(count.oid).expect("it is being counted").counted_after = Some(count.extensions_made);
         }
         self.end(count.oid);

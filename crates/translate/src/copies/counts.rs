@@ -33,6 +33,8 @@ pub(super) struct BackgroundCount {
     pub id: TableId,
     pub file: Option<u32>,
     pub extensions_made: u64,
+    /// By how many rows the commits that its snapshot misses have made the table grow so far.
+    pub unseen_rows: i64,
 }
 
 impl Counts {

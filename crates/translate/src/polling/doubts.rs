@@ -12,6 +12,7 @@
 //! | 5 | Obeys a listing that came and went, which may have excepted the table, filtered it, or let it be unlogged; or that of an excepted parent which it had for a while | It is copied, unless one listing of its own has lasted |
 //! | 6 | Drops a delete that has no key. A statement makes those if the identity's index is dropped concurrently, and before 15.15, 16.11 and 17.7 `MERGE` does whenever there is no identity | The table is counted if that index has gone, and on those releases after any sign that its identity changed |
 //! | 7 | Streams a savepoint [as a transaction](super::orphans), and never commits it | Its tables are copied, and the decoder asks for whole transactions for a while |
+//! | 8 | Is as in 2, for a type that only an excluded table held, which is published all the same | A table that takes the type up awaits a new sender, and then a copy |
 //!
 //! Invariant: a table has given up its rows before the first commit that may be wrong is appended. None of this costs
 //! a copy without a migration or such a savepoint. For cases that nobody knows, each migrated table is
@@ -20,6 +21,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::Lsn;
+use freshet_types::choices::Choices;
 use freshet_types::comparison::Verdict;
 
 use super::comparisons;
@@ -29,6 +31,7 @@ use crate::migrations::{LogicalSender, Migrations, Unlocked};
 use crate::pgoutput::{Oid, SourceXid};
 use crate::schema::{Attribute, IndexRow, MONEY_PART, TableSchema};
 use crate::sequencer::Sequencer;
+use crate::snapshot::XidRange;
 use crate::tables::{Tables, table_mut};
 use crate::transaction::{TableEvent, Transaction};
 use crate::type_parts::composite_of_part;
@@ -51,6 +54,8 @@ pub(super) struct Migration {
     /// Those that have added or altered its columns, or chosen others to identify its rows.
     columns_altered_by: BTreeSet<SourceXid>,
     altered_types: BTreeSet<Oid>,
+    /// It has taken these up, and the sender may have missed their last migration while no chosen table held them.
+    unwatched_types: BTreeSet<Oid>,
     is_row_type_held: bool,
     may_have_lacked_identity: bool,
     /// Another identity may have come and gone between two readings, and left no trace but a write of the table's row.
@@ -98,6 +103,9 @@ pub(super) fn compare(
     let heeds_attachments = sender.version >= HEEDS_ATTACHMENTS;
     let attached = if heeds_attachments { below_published_parents(log, schemas) } else { BTreeSet::new() };
 
+    let Choices { publication, excluded, .. } = &log.catalog().choices;
+    let may_send_other_tables = publication.is_some() && !excluded.is_empty();
+
     let migration = |after: &TableSchema| {
         // Only the clones' columns are unpacked, since a change may be of every table.
         let (before, after) = (known(&after.oid).cloned(), after.clone());
@@ -117,6 +125,10 @@ pub(super) fn compare(
                 || (&it.columns, it.columns_numbered) != (&after.columns, after.columns_numbered)
                 || (&it.key, it.key_oid, it.logs_whole_rows) != (&after.key, after.key_oid, after.logs_whole_rows)
         });
+        let unwatched_types = match may_send_other_tables {
+            true => types_taken_up(before.as_ref(), &after, sender.may_be_amid),
+            false => BTreeSet::new(),
+        };
         let before = before.as_ref().unwrap_or(&after);
         let is_altered =
             |new: &&Attribute| before.column(new.number).is_none_or(|old| old.altered_by != new.altered_by);
@@ -129,6 +141,7 @@ pub(super) fn compare(
             rewritten_by: (before.file != after.file).then_some(after.altered_by),
             columns_altered_by: columns_altered_by.chain(has_other_identity.then_some(after.altered_by)).collect(),
             altered_types: altered_types(before, &after),
+            unwatched_types,
             is_row_type_held: held.contains(&after.oid) || beside.held_row_types.contains(&after.oid),
             may_have_lacked_identity: has_lost_droppable_identity(before, &after)
                 || identity(before) != identity(&after)
@@ -179,6 +192,16 @@ fn altered_types(before: &TableSchema, after: &TableSchema) -> BTreeSet<Oid> {
     types.filter(|it| matches!(it.kind, Kind::Enum | Kind::Composite)).map(|it| it.name.oid).collect()
 }
 
+/// The enums and composites that are new to the table, in columns whose labels or fields some of the `writers` have written.
+fn types_taken_up(before: Option<&TableSchema>, after: &TableSchema, writers: XidRange) -> BTreeSet<Oid> {
+    let held = before.iter().flat_map(|it| it.columns.iter()).flat_map(|column| column.types.iter());
+    let held = BTreeSet::from_iter(held.map(|it| it.name.oid));
+    let columns = after.columns.iter().filter(|column| column.type_parts.iter().any(|part| writers.contains(part.1)));
+    let types =
+        columns.flat_map(|column| column.types.iter()).filter(|it| matches!(it.kind, Kind::Enum | Kind::Composite));
+    types.map(|it| it.name.oid).filter(|oid| !held.contains(oid)).collect()
+}
+
 /// Has the tables remember their migrations, which had committed by `until` in the source's WAL.
 pub(super) fn note(
     log: &mut Sequencer,
@@ -215,6 +238,7 @@ pub(super) fn note(
         } else if may_have_swapped_identity {
             // The sign is too common to keep readers waiting.
             table_mut(log, oid).counted_after = None;
+            tables.counts.end(oid);
         }
         log.put_away_columns();
     }
@@ -254,14 +278,19 @@ impl Migration {
         if has_unlocked_shape {
             to.push(unlocked(heard_from, Some(self.altered_types)), sender);
         }
+        if !self.unwatched_types.is_empty() {
+            to.push(unlocked(None, Some(self.unwatched_types)), sender);
+        }
         is_told
     }
 }
 
 impl Tables {
     /// A sender is about to start at `start`, from a slot with this `restart_lsn`, on a server with this `server_version_num`.
-    pub fn meet_sender(&mut self, log: &mut Sequencer, version: u32, restart: Lsn, start: Lsn) {
+    /// The transactions that were open at that `restart_lsn` are among `may_be_amid`.
+    pub fn meet_sender(&mut self, log: &mut Sequencer, version: u32, restart: Lsn, start: Lsn, may_be_amid: XidRange) {
         self.sender = LogicalSender::new(version, restart, start, log.catalog().migrations());
+        self.sender.may_be_amid = may_be_amid;
         for oid in Vec::from_iter(log.catalog().tables.iter().map(|(&oid, _)| oid)) {
             give_up_if_sender_is_stale(log, self, oid);
         }
@@ -327,7 +356,7 @@ pub(crate) fn check_commit(log: &mut Sequencer, tables: &mut Tables, committing:
         // No row of the table need have come. But if one did while all was well, its lock has kept these migrations out since.
         let has_lost_route = began < migrations.route.until_of_others(job) && !truncated.contains(&oid);
         // The job may have written the catalog row of another's new column again, as by `SET NOT NULL`.
-        let lacks_a_column = || committing.used().any(|it| it.oid == oid && !it.has_all_columns(&table.schema));
+        let lacks_a_column = || committing.used(oid).iter().any(|it| !it.has_all_columns(&table.schema));
         let has_lost_columns = || {
             is_written
                 && began < migrations.columns.until

@@ -10,6 +10,7 @@ pub mod doubts;
 pub mod orphans;
 pub mod proof;
 pub mod readings;
+pub mod slot_making;
 pub mod starving;
 pub mod stretches;
 

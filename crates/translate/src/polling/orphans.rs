@@ -7,7 +7,8 @@
 //! reading that has seen a later id end, and is an *orphan* if the sender passes that reading and leaves it open.
 //!
 //! Until then, a commit of an earlier id may be its parent's, and replicas do not show that. This is for one reading at most, and only
-//! beside a job that was too short to be listed. A standby lists nothing, so behind one the parent's commit can show for a moment.
+//! beside a job that was too short to be listed. A standby lists nothing. So before such a commit it is asked whether the stream's id has
+//! committed, as an orphan's has by then. Either way, replicas go on as soon as the stream's own commit comes.
 //!
 //! The doubt is stored with the stream's tables, since the next session's sender may start past the parent's commit.
 
@@ -50,6 +51,10 @@ struct Stream {
     /// Of the first sighting for which it had ended.
     ended_by: Option<Lsn>,
     holds_commits: bool,
+    /// A standby has said that it has committed, by `ended_by`.
+    has_committed: bool,
+    /// A standby has said that it has not, since the messages in hand came.
+    is_open: bool,
     /// No reading will ever list it.
     is_in_doubt: bool,
     /// The tables that name it among their [writers](crate::Replicated::unlisted_writers).
@@ -94,6 +99,10 @@ impl Sightings {
         }
     }
 
+    fn are_of_standby(&self) -> bool {
+        self.queue.back().is_some_and(|it| it.is_of_standby)
+    }
+
     /// The first that can tell of this id.
     fn first_beyond(&self, xid: SourceXid) -> Option<&Sighting> {
         self.queue.get(self.queue.partition_point(|it| !precedes(xid, it.snapshot.next as SourceXid)))
@@ -126,7 +135,7 @@ impl Unlisted {
 
     /// Call this whenever there are new sightings.
     pub fn look(&mut self, log: &mut Sequencer, sightings: &Sightings) {
-        let is_of_standby = sightings.queue.back().is_some_and(|it| it.is_of_standby);
+        let is_of_standby = sightings.are_of_standby();
         let is_listed = |stream: &mut Stream| {
             stream.is_in_doubt |= is_of_standby;
             let sighting = stream.ended_by.is_none().then(|| sightings.first_beyond(stream.xid)).flatten();
@@ -165,9 +174,35 @@ impl Unlisted {
         self.0.iter().find(|stream| stream.ended_by.is_some_and(|end| end <= lsn)).map(|stream| stream.xid)
     }
 
-    /// If this commit may be that of a stream's parent, the place by which that will be known. Each stream gives it once.
-    pub fn doubt_commit(&mut self, xid: SourceXid) -> Option<Lsn> {
+    /// The streams whose parent this committing transaction may be, and about which a standby must first be asked.
+    pub fn to_ask_about(&self, xid: SourceXid, sightings: &Sightings) -> Vec<SourceXid> {
+        let unknown =
+            self.0.iter().filter(|stream| precedes(xid, stream.xid) && !stream.has_committed && !stream.is_open);
+        if sightings.are_of_standby() { unknown.map(|stream| stream.xid).collect() } else { Vec::new() }
+    }
+
+    /// Of the streams that were `asked` about, these had `committed` by a place in the source's WAL.
+    pub fn learn_commits(&mut self, asked: &[SourceXid], committed: &[SourceXid], by: Lsn) {
+        for stream in self.0.iter_mut().filter(|stream| asked.contains(&stream.xid)) {
+            stream.is_open = !committed.contains(&stream.xid);
+            if !stream.is_open {
+                (stream.ended_by, stream.has_committed, stream.holds_commits) = (Some(by), true, true);
+            }
+        }
+    }
+
+    /// Call this whenever more messages have arrived.
+    pub fn forget_open(&mut self) {
+        self.0.iter_mut().for_each(|stream| stream.is_open = false);
+    }
+
+    /// The streams whose parent this commit may be, each with the place by which that will be known. Each comes once.
+    pub fn doubt_commit(&mut self, xid: SourceXid) -> Vec<(SourceXid, Lsn)> {
         let children = self.0.iter_mut().filter(|stream| stream.holds_commits && precedes(xid, stream.xid));
-        children.filter_map(|stream| stream.ended_by.filter(|_| std::mem::take(&mut stream.holds_commits))).max()
+        let take = |stream: &mut Stream| {
+            stream.holds_commits = false;
+            Some((stream.xid, stream.ended_by?))
+        };
+        children.filter_map(take).collect()
     }
 }

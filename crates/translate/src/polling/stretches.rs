@@ -46,6 +46,8 @@ struct Begun {
     cut: Cut,
     /// Its last reading has missed a commit that may have changed the catalog, so no later place can be proved by it.
     has_missed_change: bool,
+    /// It lasts only while this stream may be [an orphan](super::orphans).
+    for_stream: Option<SourceXid>,
 }
 
 /// Where the commits that a stretch's last reading saw end.
@@ -88,17 +90,23 @@ impl Stretches {
             self.shown = Some(if stretch.since.number == 0 { Lsn::ZERO } else { log.source_position().passed });
             log.mark_showing(Showing::Hold);
         }
-        self.begun.push(Begun { stretch, cut: Cut::Ahead, has_missed_change: false });
+        self.begun.push(Begun { stretch, cut: Cut::Ahead, has_missed_change: false, for_stream: None });
     }
 
-    /// Has replicas show no commit from here on, until the stream has come to `until`.
-    pub fn hold_until(&mut self, log: &mut Sequencer, since: &Moment, until: Lsn) {
+    /// Has replicas show no commit from here on, until the sender has come to `until` or has ended this stream.
+    pub fn hold_until(&mut self, log: &mut Sequencer, since: &Moment, until: Lsn, stream: SourceXid) {
         self.begin(
             log,
             Stretch { since: since.clone(), until, seen: Seen::OnPrimary(since.snapshot.clone()), sign: Sign::Clear },
         );
         // No reading stands behind it, so it proves no place.
-        self.begun.last_mut().into_iter().for_each(|it| (it.cut, it.has_missed_change) = (Cut::Ragged, true));
+        let begun = self.begun.last_mut().expect("it has just begun");
+        (begun.cut, begun.has_missed_change, begun.for_stream) = (Cut::Ragged, true, Some(stream));
+    }
+
+    /// The sender has ended this stream. Replicas go on when the next place is [left](Stretches::leave).
+    pub fn release(&mut self, stream: SourceXid) {
+        self.begun.retain(|begun| begun.for_stream != Some(stream));
     }
 
     /// The tables stand at `lsn`, and every commit before that has been appended.
@@ -126,7 +134,7 @@ impl Stretches {
     /// This commit is the next to be appended. It may be told more than once.
     pub fn approach(&mut self, log: &mut Sequencer, xid: SourceXid, commit_start: Lsn) {
         for at in 0..self.begun.len() {
-            let Begun { ref stretch, cut, has_missed_change } = self.begun[at];
+            let Begun { ref stretch, cut, has_missed_change, .. } = self.begun[at];
             let is_seen = stretch.ends_after(xid, commit_start);
             self.begun[at].cut = match (cut, is_seen) {
                 (_, Some(true)) if !has_missed_change => Cut::Ahead,

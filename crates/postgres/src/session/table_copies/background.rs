@@ -1,5 +1,5 @@
 //! Runs the [counts in the background](freshet_translate::copies::Counts::next_due): one at a time,
-//! only while nothing is being copied, and for at most a fifth of the time.
+//! and for at most a fifth of the time. One that has begun gives way only to a copy that cannot connect.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -109,17 +109,18 @@ impl TableCopies<'_> {
     /// Keeps a count that the stream has passed, or starts one.
     pub(super) async fn tend_count(&mut self, translator: &mut Translator) {
         let (now, Translator { log, tables, .. }) = (Instant::now(), &*translator);
-        let is_copying = !self.pieces.is_empty() || log.catalog().copy_of_all.is_some();
         match &self.background.count {
-            // A copy may need its connections.
-            Some(count) if !tables.counts.is_counting_in_background(log) || is_copying && count.reading.is_some() => {
+            Some(count)
+                if !tables.counts.is_counting_in_background(log)
+                    || self.needs_connections && count.reading.is_some() =>
+            {
                 return self.abandon_count(translator).await;
             }
             &Some(Count { rows, kept_at: Some(lsn), .. }) if lsn <= log.source_position().passed => {
                 debug!("the source has counted {rows} rows of table {} in the background", self.background.last);
                 return self.background.end(translator, Some(rows));
             }
-            None if !is_copying && !self.comparing.is_under_way() && self.background.rests_until < Some(now) => {}
+            None if self.background.rests_until < Some(now) && self.may_scan_in_background(translator) => {}
             _ => return,
         }
         let Background { last, rests_until, ended_at, .. } = &mut self.background;

@@ -1,5 +1,5 @@
-//! Has the source sum the tables that are to be [compared](freshet_translate::Comparisons) with it: one at a time, on one
-//! connection, only while nothing is being copied or counted, and for at most a fifth of the time.
+//! Has the source sum the tables that are to be [compared](freshet_translate::Comparisons) with it: one at a time, with one
+//! reader, and for at most a fifth of the time. One that has begun gives way only to a copy that cannot connect.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -86,21 +86,20 @@ impl Comparing {
 impl TableCopies<'_> {
     /// Takes the comparison that is under way a step further, or starts one.
     pub(super) async fn tend_comparison(&mut self, translator: &mut Translator, sql: &mut Connection) -> Result<()> {
-        let Translator { log, tables, .. } = translator;
-        let is_copying = !self.pieces.is_empty() || log.catalog().copy_of_all.is_some();
         let Some(mut scan) = self.comparing.scan.take() else {
-            let is_free = !is_copying && !self.background.is_under_way() && !log.catalog().choices.reads_wal;
-            if is_free && self.comparing.rests_until < Some(Instant::now()) {
+            let is_due =
+                !translator.log.catalog().choices.reads_wal && self.comparing.rests_until < Some(Instant::now());
+            if is_due && self.may_scan_in_background(translator) {
                 self.start_comparison(translator, sql).await?;
             }
             return Ok(());
         };
+        let Translator { log, tables, .. } = translator;
         let took = scan.began.elapsed();
         let goes_on = match &mut scan.stage {
             _ if !tables.comparisons.is_sound(log) => false,
             Stage::Reading { answer, .. } => match answer.try_recv() {
-                // A copy may need its connections.
-                Err(TryRecvError::Empty) => !is_copying,
+                Err(TryRecvError::Empty) => !self.needs_connections,
                 Ok(Some((summed, mark))) => {
                     log.expect_landmark(mark.landmark);
                     scan.stage = Stage::Read(summed, mark.inserted);

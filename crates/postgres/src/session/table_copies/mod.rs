@@ -70,6 +70,8 @@ pub(super) struct TableCopies<'a> {
     spare: Option<Connection>,
     /// Something has happened after which another piece might start, or the copy of all end.
     has_news: bool,
+    /// A copy has failed since the last [`TableCopies::tend`], perhaps for lack of a connection.
+    needs_connections: bool,
     /// When a piece last got further.
     moved_at: Instant,
 }
@@ -92,6 +94,7 @@ impl<'a> TableCopies<'a> {
             idle,
             spare: None,
             has_news: true,
+            needs_connections: false,
             moved_at: Instant::now(),
         }
     }
@@ -150,6 +153,7 @@ impl<'a> TableCopies<'a> {
                 }
             }
             Err(why) => {
+                self.needs_connections = true;
                 for oid in Vec::from_iter(piece.members.keys().copied()) {
                     self.fail(place, oid, Failure::Passing(why.to_string()), translator);
                 }
@@ -196,6 +200,7 @@ impl<'a> TableCopies<'a> {
         }
         self.tend_count(translator).await;
         self.tend_comparison(translator, sql).await?;
+        self.needs_connections = false;
         let catalog = translator.log.catalog();
         if catalog.copy_of_all.is_some() {
             if self.pieces.iter().any(|piece| piece.kept_at.is_some() && piece.failure.is_none()) {
@@ -310,6 +315,12 @@ impl<'a> TableCopies<'a> {
         self.queue.awaited.clone()
     }
 
+    /// Whether a count or a comparison may begin. Neither waits for batches of small tables, which may never pause.
+    fn may_scan_in_background(&self, translator: &Translator) -> bool {
+        let is_scanning = self.background.is_under_way() || self.comparing.is_under_way();
+        !is_scanning && self.large_readers() == 0 && translator.log.catalog().copy_of_all.is_none()
+    }
+
     fn readings(&self) -> impl Iterator<Item = &Reading> {
         self.pieces.iter().filter_map(|piece| piece.reading.as_ref())
     }
@@ -350,6 +361,7 @@ impl<'a> TableCopies<'a> {
                         self.read_at(held, vec![target], Some(readers))
                     }
                     Err(why) => {
+                        self.needs_connections = true;
                         self.queue.put_off(oid, RETRY_PAUSE_MIN);
                         let Translator { log, tables, .. } = translator;
                         return tables.note_setback(log, oid, format!("a part of its copy failed: {why}"));
@@ -372,6 +384,7 @@ impl<'a> TableCopies<'a> {
         let (held, snapshot) = match self.take_snapshot().await {
             Ok(taken) => taken,
             Err(why) => {
+                self.needs_connections = true;
                 for &(oid, _) in tables {
                     self.queue.put_off(oid, queue::PAUSE_MAX);
                     translator.tables.begin_again(&mut translator.log, oid, format!("the last copy failed: {why}"));

@@ -112,7 +112,7 @@ async fn the_check_and_the_status_warn_of_a_cap_on_the_slot_that_a_job_would_pas
     let mut decoder = decoder_as("freshet", &postgres.address, &PGOUTPUT);
     decoder.restart().await;
     sql(&source, "BEGIN; UPDATE orders SET note = note || '!'").await;
-    decoder
-        .wait_until("warns", |status| status.cause.iter().any(|it| it.contains("raise max_slot_wal_keep_size")))
-        .await;
+    let process = sql(&source, "SELECT pg_backend_pid()").await.remove(0);
+    let warning = format!("that of process {process}, or raise max_slot_wal_keep_size");
+    decoder.wait_until("warns", |status| status.cause.iter().any(|it| it.contains(&warning))).await;
 }

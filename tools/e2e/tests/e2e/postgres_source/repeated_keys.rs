@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tokio_postgres::error::SqlState;
 
 use super::locales::answer;
-use super::promises::{follow, wait_for_log};
+use super::promises::{PGOUTPUT, follow, wait_for_log};
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::{Node, Postgres, Shows, expect_failure, output_of, sql, wait_for};
 
@@ -62,6 +62,28 @@ async fn a_repair_of_keys_that_a_broken_index_let_in_loses_no_rows() {
     let trio = trio_with_a_broken_index().await;
     trio.run(&format!("{NEW_ORDERS}; {MEND}")).await;
     trio.assert_returns("orders").await;
+}
+
+/// A lock keeps the source's count from ending. The replica takes the repeated keys and all that follows in one step.
+#[tokio::test]
+async fn a_count_in_the_background_outlasts_copies_and_leaves_the_old_balance_in_force() {
+    let summary = "CREATE MATERIALIZED VIEW summary AS SELECT 1 AS n";
+    let schema = format!("{ORDERS} {} {summary}", unchecked("orders", OLD_ORDERS));
+    let trio = follow(source_with(&schema).await, &PGOUTPUT).await;
+    wait_for("the copy", async || trio.catch_up(&trio.replica).await.simple_query("TABLE orders").await.ok()).await;
+    trio.assert_returns("summary").await;
+    trio.replica.pause();
+    trio.run(NEW_ORDERS).await;
+    let _lock = trio.begin("LOCK orders").await;
+    trio.run("CREATE EXTENSION citext").await;
+    let waiter = "SELECT pid FROM pg_locks WHERE relation = 'orders'::regclass AND NOT granted";
+    let counter = async || wait_for("the count to wait", async || trio.run(waiter).await.pop()).await;
+    let (first, copies) = (counter().await, trio.copies_of("summary"));
+    trio.run("REFRESH MATERIALIZED VIEW summary").await;
+    wait_for("the view's copy", async || (trio.copies_of("summary") > copies).then_some(())).await;
+    assert_eq!(counter().await, first, "the count has begun again");
+    trio.replica.resume();
+    wait_for_log(&trio.replica, ALARM).await;
 }
 
 #[tokio::test]

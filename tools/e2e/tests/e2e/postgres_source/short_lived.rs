@@ -400,6 +400,21 @@ async fn truncations_that_are_overtaken_stop_no_replica_beside_commits_out_of_or
 }
 
 #[tokio::test]
+async fn such_migrations_let_replicas_move_on_or_make_the_decoder_say_why_not() {
+    let migration = "DROP VIEW IF EXISTS early.view_$SESSION; CREATE VIEW early.view_$SESSION AS SELECT 1";
+    beside_commits_out_of_order("pgoutput", [migration, ""], async |trio: &Trio| {
+        let says_why = trio.decoder.wait_until("says why", |status| {
+            !status.ready && status.cause.iter().any(|it| it.contains("pause the migrations"))
+        });
+        tokio::select! {
+            _ = says_why => println!("the decoder has said why"),
+            _ = trio.catch_up(&trio.replica) => {}
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn migrations_that_write_rows_and_are_overtaken_stop_no_replica_beside_commits_out_of_order() {
     let migration = "DROP VIEW IF EXISTS early.view_$SESSION; CREATE VIEW early.view_$SESSION AS SELECT 1";
     beside_commits_out_of_order("pgoutput", [migration, ""], async |trio: &Trio| {

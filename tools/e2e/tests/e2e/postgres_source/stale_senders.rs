@@ -5,8 +5,8 @@
 use tokio_postgres::Client;
 
 use super::promises::{PGOUTPUT, follow, wait_for_log};
-use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{Postgres, rows_or_refusal, sql, wait_for};
+use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
+use crate::harness::{Node, Postgres, rows_or_refusal, sql, wait_for};
 
 pub(super) const METERS: &str =
     "CREATE TABLE meters (id int PRIMARY KEY); INSERT INTO meters SELECT generate_series(1, 100);";
@@ -165,6 +165,56 @@ async fn a_sender_that_begins_within_a_change_of_the_publication_is_replaced() {
     trio.reconnect().await;
     sql(&job, "COMMIT").await;
     assert_right(&trio, "orders", "INSERT INTO orders VALUES (2)").await;
+}
+
+#[tokio::test]
+async fn a_sender_is_replaced_before_a_table_takes_up_a_type_that_it_has_cached_for_an_excluded_one() {
+    let schema = format!("{METERS} {ADDRESSES} CREATE PUBLICATION given FOR ALL TABLES");
+    let mut trio = start(&schema, &[&GIVEN[..], &["--exclude", "parcels"]].concat()).await;
+    let migration = "ALTER TYPE address ADD ATTRIBUTE country text";
+    let job = straddle(&trio, migration, "INSERT INTO parcels VALUES (2, '(Oak,Bern)')").await;
+    stop_decoder(&mut trio).await;
+    trio.decoder.restart().await;
+    sql(&job, "COMMIT").await;
+    trio.run("CREATE TABLE returns (id int PRIMARY KEY, ship_to address)").await;
+    assert_right(&trio, "returns", "INSERT INTO returns VALUES (3, ('Ash', 'Rome', 'Italy'))").await;
+}
+
+/// The making of a slot waits for some transactions, and not for those that begin during its last wait. So each job here
+/// begins while the one before it is waited for, and then a table is published. The last is open once the slot is ready.
+#[tokio::test]
+async fn a_job_keeps_its_rows_of_a_table_that_is_published_while_the_slot_is_made() {
+    const TABLES: u32 = 20;
+    let tables = String::from_iter((1..=TABLES).map(|n| format!("CREATE TABLE t{n} (id int PRIMARY KEY);")));
+    let postgres = source_with(&format!("{ORDERS} {METERS} {tables} CREATE PUBLICATION given FOR TABLE meters")).await;
+    let source = postgres.connect().await;
+    let begin_job = async |number: u32| {
+        let job = postgres.connect().await;
+        sql(&job, &format!("BEGIN; SAVEPOINT batch; INSERT INTO orders VALUES (-{number})")).await;
+        job
+    };
+    let (mut job, mut last, mut decoder) = (begin_job(0).await, 0, decoder_at(&postgres.address, &GIVEN));
+    decoder.start();
+    loop {
+        let process = sql(&job, "SELECT pg_backend_pid()").await.remove(0);
+        let is_awaited = format!("SELECT FROM pg_stat_activity WHERE {process} = ANY (pg_blocking_pids(pid))");
+        let is_made = wait_for("the slot to be made, or to wait", async || {
+            let is_made = decoder.log().contains("copying from the source");
+            (is_made || !sql(&source, &is_awaited).await.is_empty()).then_some(is_made)
+        });
+        if is_made.await {
+            break;
+        }
+        last += 1;
+        let next = begin_job(last).await;
+        sql(&source, &format!("ALTER PUBLICATION given ADD TABLE t{last}")).await;
+        sql(&std::mem::replace(&mut job, next), "COMMIT").await;
+    }
+    let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    let table = format!("t{last}");
+    trio.assert_returns(&table).await;
+    fail_batch(&mut trio, &job, &format!("INSERT INTO {table} SELECT generate_series(1, 100)")).await;
+    trio.assert_returns(&table).await;
 }
 
 #[tokio::test]
@@ -377,6 +427,46 @@ async fn a_savepoint_that_is_streamed_as_a_transaction_shows_with_its_commit() {
         })
         .await;
     }
+}
+
+/// An older transaction stays open, so no snapshot of the standby shows that the savepoint has ended.
+#[tokio::test]
+async fn behind_a_standby_such_a_savepoint_shows_with_its_commit() {
+    let mut primary = Postgres::start_at_least(17, &["wal_level=logical"]).await;
+    sql(&primary.connect().await, &format!("{ORDERS} {METERS} CREATE PUBLICATION given FOR TABLE orders, meters"))
+        .await;
+    let standby = primary.standby().await;
+    let source = primary.connect().await;
+    let mut decoder = decoder_at(&standby.address, &GIVEN);
+    decoder.start();
+    wait_for("the copy", async || {
+        sql(&source, "SELECT pg_log_standby_snapshot()").await;
+        decoder.log().contains("the copy is whole").then_some(())
+    })
+    .await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    let (older, job) = (primary.connect().await, primary.connect().await);
+    sql(&older, "BEGIN; SELECT pg_current_xact_id()").await;
+    sql(&job, "BEGIN; SAVEPOINT load; SAVEPOINT step; INSERT INTO meters VALUES (0); RELEASE step").await;
+    // Nothing may be logged between the two switches.
+    decoder.pause();
+    sql(&source, "SELECT pg_switch_wal()").await;
+    sql(&job, &format!("SELECT pg_switch_wal(); {} COMMIT", many_orders(1))).await;
+    decoder.resume();
+    let reader = replica.connect().await;
+    sql(&reader, "SET statement_timeout = '1s'").await;
+    let both = "SELECT (SELECT count(*) FROM meters WHERE id = 0) * 20000, (SELECT count(*) FROM orders)";
+    wait_for("the job to show", async || {
+        // A copy from a standby waits for all open transactions.
+        if decoder.log().contains("came with no commit") {
+            sql(&older, "COMMIT; SELECT pg_log_standby_snapshot()").await;
+        }
+        let row = rows_or_refusal(&reader, both).await.ok()?.pop()?;
+        let (wanted, held) = row.split_once('|').unwrap();
+        assert_eq!(held, wanted, "a part of the job shows");
+        (held == "20000").then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

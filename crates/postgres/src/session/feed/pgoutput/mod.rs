@@ -7,10 +7,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_translate::pgoutput::{Message, Parser};
 use freshet_translate::{Question, Translator};
+use freshet_types::Lsn;
 
 use super::{Feed, Opening, Started};
+use crate::history::replay;
 use crate::session::Session;
-use crate::session::new_sender::{self, NewSender};
+use crate::session::new_sender::{self, NewSender, SlotState};
 use crate::session::sender_crashes::ServerRun;
 use crate::session::translation::Translation;
 use crate::walsender::xact_status;
@@ -27,10 +29,10 @@ pub(super) async fn start<'a>(mut opening: Opening<'_>, to: &mut Translation<'a>
     let giving_room = status.slot.sender_room.give(&mut slot.connection, source, slot.holder);
     let sql = &mut to.outlet.sql;
     let looking = async { Ok((ServerRun::find(sql).await?, new_sender::read_slot(sql, source).await?)) };
-    let ((), (run, (version, restart, _))) = tokio::try_join!(giving_room, looking)?;
+    let ((), (run, SlotState { version, restart, recent, .. })) = tokio::try_join!(giving_room, looking)?;
     status.sender_crashes.admit(run, to.translator.log.source_position().passed)?;
     let from = to.translator.resume_at(confirmed);
-    to.translator.tables.meet_sender(&mut to.translator.log, version, restart, from.max(confirmed));
+    to.translator.tables.meet_sender(&mut to.translator.log, version, restart, from.max(confirmed), recent);
     let may_stream = status.sender_failures.allow_streaming() && !status.whole_transactions.are_needed();
     let sender = slot.start(from, may_stream).await?;
     let (reading_catalog, before_mirror) = (Box::pin(poller.run()), Box::pin(async {}));
@@ -92,6 +94,14 @@ async fn answer(question: Question, to_come: &[Message<'_>], fresh: u64, to: &mu
         }
         Question::Outcome { xid, subxids } => {
             translator.learn_outcome(xid, xact_status::after_commit(&mut outlet.sql, xid, &subxids).await?);
+        }
+        Question::Commits(streams) => {
+            let committed = xact_status::committed_among(&mut outlet.sql, &streams).await?;
+            let by = match committed.is_empty() {
+                true => Lsn::ZERO,
+                false => replay::beyond_all_shown(&mut outlet.sql, &to.session.source).await?,
+            };
+            translator.learn_commits(&streams, &committed, by);
         }
         Question::Catalog => to.await_reading().await?,
         Question::Table(oid) => {

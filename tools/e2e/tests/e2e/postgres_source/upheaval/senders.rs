@@ -13,6 +13,7 @@ use rand::prelude::*;
 use tokio::time::sleep;
 use tokio_postgres::{Client, Error};
 
+use super::super::compared_tables::DIFFERS;
 use super::nodes::Nodes;
 use super::record::{Digest, Record, Rows};
 use super::statements::TABLES;
@@ -111,6 +112,7 @@ async fn play(postgres: Postgres, publication: Publication) {
             let read = async || readers::read_once(&run, &reader, table, 0).await.ok()?.then_some(());
             wait_for(&format!("{table} to answer"), read).await;
         }
+        assert!(!replica.log().contains(DIFFERS), "a comparison has found a difference");
     }
     run.record.borrow().check();
     assert_eq!(nodes.count_in_decoders_logs("the copy is whole"), 1, "a whole copy would hide a mistake");
