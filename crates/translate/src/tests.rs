@@ -69,7 +69,9 @@ impl Story {
                 Question::Statuses(subxids) => self.translator.learn_statuses(statuses(subxids)),
                 Question::Outcome { xid, subxids } => self.translator.learn_outcome(xid, statuses(subxids)),
                 Question::Table(UNKNOWN_TABLE) => {}
-                Question::Catalog | Question::Table(_) | Question::Fields { .. } => unreachable!("it has been read"),
+                Question::Catalog | Question::Table(_) | Question::Fields { .. } | Question::Commits(_) => {
+                    unreachable!("it has been read")
+                }
             }
         }
     }
