@@ -79,7 +79,9 @@ fn translate(input: &[u8]) {
                 Ok(Some(Question::Statuses(subxids))) => translator.learn_statuses(statuses(subxids)),
                 Ok(Some(Question::Outcome { xid, subxids })) => translator.learn_outcome(xid, statuses(subxids)),
                 Ok(Some(Question::Table(_))) => {}
-                Ok(Some(Question::Catalog | Question::Fields { .. })) | Err(_) => break 'messages,
+                Ok(Some(Question::Catalog | Question::Fields { .. } | Question::Commits(_))) | Err(_) => {
+                    break 'messages;
+                }
             }
         }
     }
