@@ -29,7 +29,7 @@ use crate::system::{self, DeferredCommit, Flushed, Key, Recovered};
 use crate::transactions::TransactionStatus;
 use crate::visibility::Visibility;
 use crate::writer::VersionWriter;
-use crate::{Balances, HorizonPin, Newest, Snapshot};
+use crate::{Balances, HorizonPin, Newest, Snapshot, right_of_way};
 
 const ADMISSION_POLL: Duration = Duration::from_millis(2);
 /// No entry is retired in the midst of a vacuum. So bulk writers wait for the next, once the transactions that have ended since
@@ -157,8 +157,18 @@ impl Store {
             ..Metadata::default()
         });
         let indexes = Indexes::open(env, dir, options.memory_bytes)?;
-        let (splitting, balances, amended) = Default::default();
-        let shared = Arc::new(Shared { engine, visibility, metadata, splitting, indexes, balances, lasting, amended });
+        let (splitting, balances, right_of_way, amended) = Default::default();
+        let shared = Arc::new(Shared {
+            engine,
+            visibility,
+            metadata,
+            splitting,
+            indexes,
+            balances,
+            right_of_way,
+            lasting,
+            amended,
+        });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
             env: env.clone(),
@@ -220,7 +230,8 @@ impl Store {
 
     /// The same, but compactions may be `slack` times as far behind. Memory allows no such slack.
     pub async fn admit_bulk_with_slack(&self, slack: impl Fn() -> u64) {
-        let Shared { engine, metadata, .. } = &*self.0.shared;
+        let Shared { engine, metadata, right_of_way, .. } = &*self.0.shared;
+        right_of_way.give_way().await;
         let is_behind = || engine.is_behind(slack()) || metadata.lock().unvacuumed_bytes >= self.0.unvacuumed_bytes_max;
         if is_behind() {
             let _first_in_line = self.0.admission.acquire().await;
@@ -228,6 +239,20 @@ impl Store {
                 tokio::time::sleep(ADMISSION_POLL).await;
             }
         }
+    }
+
+    /// Pauses bulk writers, the vacuum and compactions for a moment, for a caller of [`Store::apply`] that is behind and
+    /// short of processors. They go on if they have had too little time lately, and so do compactions that are behind.
+    pub fn claim_right_of_way(&self) {
+        let Shared { engine, right_of_way, .. } = &*self.0.shared;
+        if right_of_way.claim() && !engine.is_behind(1) {
+            engine.pause_compactions(right_of_way::LEASE);
+        }
+    }
+
+    /// Lets bulk writers go on at once, for a caller that is about to wait for them.
+    pub fn release_right_of_way(&self) {
+        self.0.shared.right_of_way.release();
     }
 
     /// Writes changes of a large transaction, the first at position `start`. They are discarded
