@@ -74,6 +74,8 @@ pub struct ReplicaOptions {
     /// Decoders or other replicas, in order of preference.
     pub upstreams: Vec<String>,
     pub memory_bytes: u64,
+    /// How many threads the machine can run at once.
+    pub processors: u64,
     /// `None` follows the free disk.
     pub retain_bytes: Option<u64>,
     pub apply: Apply,
@@ -104,6 +106,7 @@ impl ReplicaOptions {
             data,
             upstreams,
             memory_bytes: 512_000_000,
+            processors: 1,
             retain_bytes: None,
             apply: Apply::default(),
             seal_bytes: None,
@@ -121,6 +124,12 @@ impl ReplicaOptions {
 
     fn batch_bytes(&self) -> u64 {
         self.seal_bytes.unwrap_or((self.memory_bytes / 32).min(SEAL_BYTES_MAX))
+    }
+
+    /// How many more threads apply a backlog, and how many more stage one, than on a small machine. Each takes two
+    /// processors beyond the first four, and two gibibytes of memory.
+    fn further_workers(&self) -> u64 {
+        (self.processors.saturating_sub(4) / 2).min(self.memory_bytes >> 31).min(4)
     }
 
     /// How many more stagers there are for tables' copies alone: one for each gibibyte of memory, up to six.

@@ -198,7 +198,8 @@ impl Attempt {
         self.node.source_history.note_store(&store);
 
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);
-        let (pool, workers) = WorkerPool::start(&self.node.env, "applier-worker", Priority::Normal);
+        let workers = WorkerPool::WORKERS + self.node.options.further_workers() as usize;
+        let (pool, workers) = WorkerPool::with_workers(&self.node.env, "applier-worker", Priority::Normal, workers);
         self.tasks.extend(stagers.into_iter().chain(workers));
         self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, pool));
         self.spawn("staleness", &stream, readiness::sample_positions(self.node.clone(), stream.clone(), store.clone()));

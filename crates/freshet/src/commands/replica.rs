@@ -114,6 +114,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let options = ReplicaOptions {
         memory_bytes: memory.as_u64(),
+        processors: std::thread::available_parallelism().map_or(1, |count| count.get() as u64),
         retain_bytes: args.node.retain_bytes(),
         apply: args.apply,
         seal_bytes: args.seal_size.map(|size| size.as_u64()),

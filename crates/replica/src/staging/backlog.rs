@@ -25,8 +25,8 @@ use tokio::time::Instant;
 const WAITING_BATCHES_MAX: u64 = 4;
 /// Further chunks are not taken in, and this many pass the cap too, however small they are.
 const WAITING_CHUNKS_MAX: usize = 8 << 10;
-/// A batch is in memory while it is staged, so no more of open transactions are claimed beyond this many,
-const STAGING_BATCHES_MAX: u64 = 2;
+/// A batch is in memory while it is staged. Open transactions have one for each stager but this many,
+const STAGERS_KEPT_FREE: u64 = 2;
 /// and committed ones have only this many more.
 const STAGING_BATCHES_FOR_COMMITS: u64 = 1;
 /// A slow job's commit finds only this much of its work waiting.
@@ -53,6 +53,8 @@ pub struct Batch<C> {
 
 pub struct Backlog<C> {
     batch_bytes: u64,
+    /// The most that open transactions may add to `staging_bytes`.
+    open_bytes_max: u64,
     free_stagers: u64,
     free_copy_stagers: u64,
     /// Of the batches that are being staged. None counts for more than `batch_bytes`.
@@ -78,6 +80,7 @@ impl<C: Spooled> Backlog<C> {
         let (waiting, claimed) = Default::default();
         Backlog {
             batch_bytes,
+            open_bytes_max: (stagers - STAGERS_KEPT_FREE) * batch_bytes,
             free_stagers: stagers,
             free_copy_stagers: copy_stagers,
             staging_bytes: 0,
@@ -107,7 +110,7 @@ impl<C: Spooled> Backlog<C> {
     }
 
     fn has_room_for_open(&self) -> bool {
-        self.free_stagers > 0 && self.staging_bytes + self.batch_bytes <= STAGING_BATCHES_MAX * self.batch_bytes
+        self.free_stagers > 0 && self.staging_bytes + self.batch_bytes <= self.open_bytes_max
     }
 
     fn jobs(&self) -> impl Iterator<Item = (&Xid, &Waiting<C>)> {
@@ -128,7 +131,7 @@ impl<C: Spooled> Backlog<C> {
             }
             _ => return None,
         };
-        if self.staging_bytes + bytes > (STAGING_BATCHES_MAX + STAGING_BATCHES_FOR_COMMITS) * self.batch_bytes {
+        if self.staging_bytes + bytes > self.open_bytes_max + STAGING_BATCHES_FOR_COMMITS * self.batch_bytes {
             return None;
         }
         let batch = self.take(xid, bytes, now);
@@ -302,6 +305,13 @@ mod tests {
         night.write(1, 1000);
         night.write(2, 16);
         assert_eq!(night.stage(), [(1, 16), (2, 16)]);
+    }
+
+    #[test]
+    fn further_stagers_all_work_on_an_open_job() {
+        let mut night = Night { backlog: Backlog::new(BATCH_BYTES, 8, 0), ..Night::new() };
+        night.write(1, 1000);
+        assert_eq!(std::iter::from_fn(|| night.backlog.claim(night.now)).count(), 6);
     }
 
     #[test]

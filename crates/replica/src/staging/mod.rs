@@ -59,11 +59,12 @@ impl Staging {
         };
         let mut holdings = Holdings::from(&store.recovery_point());
         holdings.whole = store.overdue_commits().iter().fold(holdings.whole, |whole, it| whole.min(Lsn(it.at.0 - 1)));
+        let (stagers, copy_stagers) = (STAGERS + node.options.further_workers(), node.options.copy_stagers());
         let staging = Arc::new(Staging {
             node: node.clone(),
             store: store.clone(),
             feed: Mutex::new(Feed::new(stream, holdings, scope)),
-            backlog: Mutex::new(Backlog::new(node.options.batch_bytes(), STAGERS, node.options.copy_stagers())),
+            backlog: Mutex::new(Backlog::new(node.options.batch_bytes(), stagers, copy_stagers)),
             weights: Mutex::default(),
             wide_turn: Semaphore::new(1),
             finished: Default::default(),
@@ -72,7 +73,7 @@ impl Staging {
             let work = staging.clone().stage_all(stream.watch_spools());
             node.env.spawn("stager", Priority::Staging, stream.clone().supervise(work))
         };
-        let tasks = (0..STAGERS + node.options.copy_stagers()).map(stager).collect();
+        let tasks = (0..stagers + copy_stagers).map(stager).collect();
         (staging, tasks)
     }
 
