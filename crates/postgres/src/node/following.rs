@@ -3,23 +3,25 @@
 //!
 //! Invariant: a commit enters our log only once its spool is whole here, and both are synced before we say so. So
 //! wherever the other node is lost, a session can go on from the end of our log.
+//!
+//! The active decoder sends frames before it has synced them, so that both sync at once. We release them only once it says that it has.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use freshet_decoder::OpenedFrame;
 use freshet_env::Priority;
-use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, Request, STALE_AFTER, Sender};
+use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, PartnerRequest, Request, STALE_AFTER, Sender};
 use freshet_stream::Stream;
-use freshet_stream::lanes::{Consumer, Follower, receive_frames};
-use freshet_translate::catalog_patch::{self, Note};
-use freshet_types::{Fault, Frame, Lsn, Record, Xid};
+use freshet_stream::lanes::{Consumer, Follower, receive_frames_and};
+use freshet_types::{Fault, Lsn, Record, Xid};
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Node;
 use super::files::{CatalogVersion, Files, source_position_ending};
+use super::saved_catalog::version_made_by;
 
 /// Nothing is applied here, so there is always room.
 #[derive(Default)]
@@ -56,7 +58,25 @@ impl Node {
         request: Request,
         target: Lsn,
     ) -> Result<(), Broken> {
-        let (env, stream) = (&self.shell.env, files.stream.clone());
+        let (env, stream, began_at) = (&self.shell.env, files.stream.clone(), files.stream.received());
+        let is_sent_unsynced = matches!(request, Request::Partner(PartnerRequest::Follow { .. }));
+        let theirs = AtomicU64::new(if is_sent_unsynced { 0 } else { u64::MAX });
+        // The other node then has our whole log too, so neither can go on without any of it.
+        let release_if_shared = || {
+            if Lsn(theirs.load(Relaxed)) >= stream.received() && stream.received() > began_at {
+                stream.release();
+            }
+        };
+        // A partner pings when it has sent all that it has. Whatever comes before that can share one sync.
+        let (is_partner, is_more_coming) = (matches!(request, Request::Partner(_)), AtomicBool::new(false));
+        let hear = |message| match message {
+            Message::Position(synced) => {
+                theirs.fetch_max(synced.0, Relaxed);
+                release_if_shared();
+            }
+            Message::Ping => is_more_coming.store(false, Relaxed),
+            _ => {}
+        };
         let (mut link, _) = peer::dial(env, address, Some(stream.database()), request).await?;
         let ((end, mut bulk_ended), from) = (oneshot::channel(), address.to_owned());
         let consumer = Arc::new(Unhindered::default());
@@ -69,7 +89,25 @@ impl Node {
         let storing = async {
             while stream.received() < target {
                 let arrived = async {
-                    let frames = receive_frames(&mut link.receiver, stream.received(), drop).await?;
+                    let (mut frames, mut bytes) = (Vec::<OpenedFrame>::new(), 0);
+                    let began = Instant::now();
+                    is_more_coming.store(is_partner, Relaxed);
+                    loop {
+                        let held = frames.last().map_or(stream.received(), |last| last.end);
+                        for frame in receive_frames_and(&mut link.receiver, held, hear).await? {
+                            let frame = OpenedFrame::of_commit_log(frame).map_err(Fault::from)?;
+                            bytes += frame
+                                .records
+                                .iter()
+                                .map(|it| size_of_val(it) + it.record.span() as usize)
+                                .sum::<usize>();
+                            frames.push(frame);
+                        }
+                        let is_enough = bytes >= self.status.budget.share_bytes || began.elapsed() > 2 * PING_INTERVAL;
+                        if is_enough || !is_more_coming.load(Relaxed) {
+                            break;
+                        }
+                    }
                     let contents = Contents::of(&frames, &files.catalog)?;
                     wait_for_spools(&stream, &consumer, &contents.commits).await.map(|()| (frames, contents.catalogs))
                 };
@@ -78,10 +116,9 @@ impl Node {
                     broken = &mut bulk_ended => return Err(broken.unwrap_or(Fault::Stopping.into())),
                 };
                 if let Some(last) = frames.last() {
-                    let opened = frames.iter().map(OpenedFrame::of).collect::<Result<_, _>>().map_err(Fault::from)?;
-                    self.append(files, opened, catalogs, source_position_ending(last)?).await?;
-                    // The other node has these too, so neither can go on without them.
-                    stream.release();
+                    let source_position = source_position_ending(&last.records)?;
+                    self.append(files, frames, catalogs, source_position).await?;
+                    release_if_shared();
                     self.shell.trouble.clear();
                 }
             }
@@ -121,11 +158,11 @@ struct Contents {
 impl Contents {
     /// If `catalog` is a partner's, it holds from a position that we have yet to come to. That position must then be
     /// in the frames: none is ever used twice, so this shows that the catalog is of their history.
-    fn of(frames: &[Frame], catalog: &CatalogVersion) -> Result<Contents, Fault> {
+    fn of(frames: &[OpenedFrame], catalog: &CatalogVersion) -> Result<Contents, Fault> {
         let (mut commits, mut catalogs) = (Vec::new(), Vec::new());
         for frame in frames {
             let mut previous_end = frame.start;
-            for located in frame.records()? {
+            for located in &frame.records {
                 located.check_follows(frame.start)?;
                 if previous_end < catalog.0 && catalog.0 < located.end() {
                     return Err(Fault::Diverged(
@@ -133,17 +170,10 @@ impl Contents {
                     ));
                 }
                 previous_end = located.end();
-                match &located.record {
-                    Record::StreamCommit { xid, last, .. } => commits.push((*xid, last.through)),
-                    Record::Commit { changes, .. } if located.end() > catalog.0 => {
-                        if let Some(patch) = Note::of(changes).map(|note| note.patch).filter(|patch| !patch.is_empty())
-                        {
-                            let (_, before) = catalogs.last().unwrap_or(catalog);
-                            catalogs.push((located.end(), Arc::new(catalog_patch::patched(before, patch)?)));
-                        }
-                    }
-                    _ => {}
+                if let Record::StreamCommit { xid, last, .. } = located.record {
+                    commits.push((xid, last.through));
                 }
+                catalogs.extend(version_made_by(located, catalogs.last().unwrap_or(catalog))?);
             }
         }
         Ok(Contents { commits, catalogs })

@@ -1,7 +1,7 @@
 //! From the parser's tree of a query to the [typed one](super::tree).
 //!
 //! This takes joins other than full ones, over tables, views, subqueries, WITH queries, VALUES and
-//! set-returning functions; subqueries in expressions; plain groups, DISTINCT, UNION, ORDER BY and
+//! set-returning functions; subqueries in expressions; groups, windows, DISTINCT, set operations, ORDER BY and
 //! LIMIT. It fails on anything else, and on any query that is in error. The caller then asks the
 //! query engine, whose binder has the last word on both.
 
@@ -9,11 +9,14 @@ mod aggregates;
 mod collected;
 mod common_tables;
 mod compound;
+mod draws;
 mod expressions;
 mod from;
+mod grouping_sets;
 mod names;
 mod policies;
 mod select;
+mod set_functions;
 mod sources;
 mod windows;
 
@@ -29,7 +32,7 @@ use self::names::Names;
 use super::output::Item;
 use super::reads::TableRead;
 use super::refuse;
-use super::tree::{Aggregate, Condition, Joined, Needs, Query, Slot, Subquery, Tree, Window};
+use super::tree::{Aggregate, Condition, Joined, Needs, Query, Slot, Subquery, Tree, Unnested, Window};
 use crate::routines::{Descriptor, Member};
 use crate::scalar::{Expr, SetSource};
 use crate::statement::Context;
@@ -66,7 +69,9 @@ struct QueryBinder<'a> {
     levels: Vec<Level>,
     /// How many nodes of other expressions enclose the one that is being bound.
     depth: usize,
+    /// Whether it has a volatile call other than a [draw](draws), and how many draws it has.
     is_volatile: bool,
+    draws: usize,
     changes_settings: bool,
     /// The slots in the keys of groups and partitions whose equal values can look different.
     inexact_keys: Vec<usize>,
@@ -86,7 +91,17 @@ struct Level {
     /// Whether the clause that is being bound may have aggregates.
     takes_aggregates: bool,
     aggregates: Vec<Aggregate>,
+    /// The slot and the arguments of each call of `grouping`.
+    groupings: Vec<(usize, Vec<Expr>)>,
+    /// Whether a clause that may have aggregates may yet have no window function.
+    bars_windows: bool,
     windows: Vec<Window>,
+    /// The definitions of WINDOW, and the names by which calls have used them.
+    named_windows: Vec<ast::NamedWindowDefinition>,
+    used_windows: Vec<ast::Ident>,
+    /// Whether a set-returning function may be called.
+    takes_sets: bool,
+    unnested: Vec<Unnested>,
 }
 
 /// A query, as the expression or the statement around it sees it.
@@ -119,13 +134,15 @@ pub fn bind(
         levels: Vec::new(),
         depth: 0,
         is_volatile: false,
+        draws: 0,
         changes_settings: false,
         inexact_keys: Vec::new(),
         runs_routines: false,
         has_partial_star: false,
         nodes: 0,
     };
-    let Block { query, items } = binder.settled_query(query)?;
+    let Block { mut query, items } = binder.settled_query(query)?;
+    binder.is_volatile |= binder.draws > 0 && (binder.runs_routines || !draws::take_draws(&mut query, binder.draws));
     // Only a report watches which settings a function reads.
     refuse(&[(
         binder.changes_settings && binder.calls_since(0).next().is_some(),
