@@ -15,7 +15,9 @@ use tokio::time::{Instant, sleep};
 
 pub const LEASE: Duration = Duration::from_millis(250);
 /// The longest pause.
-const CREDIT_MAX: Duration = Duration::from_secs(5);
+const CREDIT_MAX: Duration = Duration::from_secs(10);
+/// A pause begins only with this much. A step of background work outlasts a short gap, so short pauses would stop nothing.
+const CREDIT_MIN: Duration = Duration::from_secs(2);
 /// Free time earns so many times as much of a pause.
 const PAUSE_FOR_FREE_TIME: u32 = 3;
 const POLL: Duration = Duration::from_millis(5);
@@ -36,8 +38,9 @@ impl RightOfWay {
         let (now, mut lease) = (Instant::now(), self.0.lock());
         let Lease { end, credit } = lease.get_or_insert(Lease { end: now, credit: CREDIT_MAX });
         *credit = (*credit + now.saturating_duration_since(*end) * PAUSE_FOR_FREE_TIME).min(CREDIT_MAX);
+        let may_pause = *end > now || *credit >= CREDIT_MIN;
         *end = now.max(*end);
-        let Some(left) = credit.checked_sub(now + LEASE - *end) else { return false };
+        let Some(left) = credit.checked_sub(now + LEASE - *end).filter(|_| may_pause) else { return false };
         (*end, *credit) = (now + LEASE, left);
         true
     }

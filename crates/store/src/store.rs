@@ -230,8 +230,8 @@ impl Store {
 
     /// The same, but compactions may be `slack` times as far behind. Memory allows no such slack.
     pub async fn admit_bulk_with_slack(&self, slack: impl Fn() -> u64) {
-        let Shared { engine, metadata, right_of_way, .. } = &*self.0.shared;
-        right_of_way.give_way().await;
+        self.give_way().await;
+        let Shared { engine, metadata, .. } = &*self.0.shared;
         let is_behind = || engine.is_behind(slack()) || metadata.lock().unvacuumed_bytes >= self.0.unvacuumed_bytes_max;
         if is_behind() {
             let _first_in_line = self.0.admission.acquire().await;
@@ -248,6 +248,11 @@ impl Store {
         if right_of_way.claim() && !engine.is_behind(1) {
             engine.pause_compactions(right_of_way::LEASE);
         }
+    }
+
+    /// Waits while the right of way is [claimed](Store::claim_right_of_way). It is for work that nobody waits for.
+    pub async fn give_way(&self) {
+        self.0.shared.right_of_way.give_way().await;
     }
 
     /// Lets bulk writers go on at once, for a caller that is about to wait for them.

@@ -35,9 +35,9 @@ async fn shares_of_a_bulk_writer(store: &Store, seconds: usize) -> Vec<u32> {
 #[test]
 fn bulk_writers_pause_for_some_seconds_and_then_have_about_a_quarter_of_the_time() {
     rig::simulated(1, async |rig| {
-        let shares = shares_of_a_bulk_writer(&rig.create(), 20).await;
-        assert_eq!(shares[..4], [0; 4]);
-        assert!(shares[6..].iter().all(|share| (15..45).contains(share)), "{shares:?}");
+        let shares = shares_of_a_bulk_writer(&rig.create(), 40).await;
+        assert_eq!(shares[..9], [0; 9]);
+        assert!(shares[10..].windows(8).all(|some| (160..280).contains(&some.iter().sum::<u32>())), "{shares:?}");
     });
 }
 
@@ -67,7 +67,7 @@ fn garbage_is_collected_late_while_the_applier_stays_behind() {
             () = stay_behind(&history.store) => {}
             () = history.collect() => {}
         }
-        assert!((4..10).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+        assert!((9..20).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
         assert_eq!(history.versions(ORDERS), 0);
     });
 }
