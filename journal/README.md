@@ -93,6 +93,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [571](571-reads-among-a-jobs-segments.md) Reads among a job's segments
 - [572](572-a-backlog-is-sealed.md) Sealing a backlog of small commits
 - [830](830-reads-amid-a-fold.md) Reads amid a fold
+- [831](831-the-appliers-right-of-way.md) The applier's right of way
+- [832](832-more-workers-for-a-backlog.md) More workers for a backlog
 
 ## Indexes
 
