@@ -136,7 +136,7 @@ impl Node {
     }
 
     fn progress_report(&self, stream: &Stream) -> ProgressReport {
-        let (route, is_relaying) = (self.route.lock().clone(), self.has_room_for_commits());
+        let (route, is_relaying) = (self.route.lock().clone(), self.has_room_for_commits() && !stream.is_log_stalled());
         let (timeline, withdrawn) = (self.timeline(), self.source_history.withdrawn());
         let vouch = self.vouch.get(&*self.env.clock);
         ProgressReport { route, is_relaying, timeline, withdrawn, vouch, ..stream.progress_report() }

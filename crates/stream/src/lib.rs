@@ -19,6 +19,7 @@ mod feed;
 mod history;
 mod holdings;
 pub mod lanes;
+mod log_writes;
 mod recovery;
 pub mod role_names;
 mod spool;

@@ -1,4 +1,4 @@
-//! The log's one writer. An append is one write to one segment; beginning a segment syncs nothing.
+//! The log's one writer. An append goes to one segment; beginning a segment syncs nothing.
 
 use std::io;
 use std::path::Path;
@@ -17,6 +17,9 @@ use super::{LogHandle, LogOptions, reader, spares};
 /// With this many segments waiting for a sync, the writer does it. That bounds the open files, and
 /// what recovery has to read.
 const UNSYNCED_SEGMENTS_MAX: usize = 64;
+
+/// A larger append is written in parts, from one buffer that stays in the processor's cache.
+const WRITE_BYTES: usize = 256 << 10;
 
 pub struct Log {
     handle: LogHandle,
@@ -149,21 +152,28 @@ impl Log {
 
         let id = SegmentId { salt: *salt, start };
         let mut bytes = if offset == 0 { SegmentHeader { id, synced }.encode() } else { Vec::new() };
-        bytes.reserve_exact(stored_bytes(frames));
+        bytes.reserve_exact(stored_bytes(frames).min(2 * WRITE_BYTES));
+        let mut written = 0;
         for frame in frames {
             assert!(frame.start == end && frame.end > end, "frame {}..{} cannot follow {end}", frame.start, frame.end);
-            id.encode_frame(offset + bytes.len() as u64, frame, synced, &mut bytes);
+            if bytes.len() >= WRITE_BYTES {
+                segment.write_at(offset + written, &bytes)?;
+                written += bytes.len() as u64;
+                bytes.clear();
+            }
+            id.encode_frame(offset + written + bytes.len() as u64, frame, synced, &mut bytes);
             end = frame.end;
         }
-        segment.write_at(offset, &bytes)?;
+        segment.write_at(offset + written, &bytes)?;
+        written += bytes.len() as u64;
 
         let mut state = state.lock();
         if offset == 0 {
             state.segments.push_back(Segment { start, bytes: 0 });
             state.unsynced.push(segment.clone());
         }
-        state.segments.back_mut().expect("a log has a segment").bytes += bytes.len() as u64;
-        state.bytes += bytes.len() as u64;
+        state.segments.back_mut().expect("a log has a segment").bytes += written;
+        state.bytes += written;
         state.end = end;
         self.failed = false;
         Ok(())

@@ -1,8 +1,8 @@
 //! Replicas that feed replicas, and what their followers do when they fail.
 
-use freshet_net::status::{NodeStatus, TransactionStatus};
+use freshet_net::status::{NodeStatus, Role, TransactionStatus};
 
-use crate::harness::{Budgets, Node, sql, wait_for};
+use crate::harness::{Budgets, Machine, Node, Setting, sql, wait_for};
 
 const TOTAL: &str = "SELECT count(*), sum(id) FROM invoices";
 
@@ -49,6 +49,33 @@ async fn a_replica_passes_on_what_it_has_not_applied_itself() {
     leaf.catch_up_with(&primary).await;
     assert_eq!(sql(&leaf.connect().await, TOTAL).await, ["2000|2001000"]);
     assert_eq!(decoder.status().await.followers, 1);
+}
+
+#[tokio::test]
+async fn a_replica_leaves_a_relay_whose_disk_lets_commits_only_trickle() {
+    let primary = Node::primary(&[]).await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let mut lead = Node::new(Role::Replica, &["--upstream", &decoder.peer_address]);
+    let machine = Machine::under(&mut lead, &[]);
+    lead.restart().await;
+    let (leaf, writer) = (Node::replica(&[&lead, &decoder], &[]).await, primary.connect().await);
+    sql(&writer, "CREATE TABLE invoices (id int PRIMARY KEY, note text)").await;
+    follows(&leaf, &lead).await;
+
+    // No write takes as long as a relay's detour may, and each brings the leaf some commits.
+    machine.set(Setting::SlowLogWrites, 10);
+    let writing = async {
+        for first in (0..).step_by(500) {
+            sql(&writer, &insert(first, first + 499)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        () = writing => {}
+        () = follows(&leaf, &decoder) => {}
+    }
+    machine.set(Setting::SlowLogWrites, 0);
+    follows(&leaf, &lead).await;
 }
 
 #[tokio::test]

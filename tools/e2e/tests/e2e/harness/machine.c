@@ -37,7 +37,7 @@
 // In the order of `Setting`.
 static volatile struct {
     long processors, open_files, disk_bytes, no_inodes, no_threads, refused_threads, suspended_ns, over_quota, threads;
-    long stopped_clock, held_syncs, waiting_syncs;
+    long stopped_clock, held_syncs, waiting_syncs, slow_log_writes;
 } unset, *machine = &unset;
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
@@ -80,7 +80,7 @@ OPEN(open)
 OPEN(open64)
 
 // In the order of `Syncs`.
-static long kind_of_sync(int file) {
+static long kind_of_file(int file) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) < 0) abort();
@@ -92,7 +92,7 @@ static long kind_of_sync(int file) {
     int name(int file) { \
         REAL(name); \
         long held = machine->held_syncs; \
-        if (held && held == kind_of_sync(file)) { \
+        if (held && held == kind_of_file(file)) { \
             __sync_fetch_and_add(&machine->waiting_syncs, 1); \
             while (machine->held_syncs == held) usleep(1000); \
             __sync_fetch_and_sub(&machine->waiting_syncs, 1); \
@@ -101,6 +101,12 @@ static long kind_of_sync(int file) {
     }
 SYNC(fsync)
 SYNC(fdatasync)
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    REAL(pwrite64);
+    if (machine->slow_log_writes && kind_of_file(file) == 1) usleep(count * machine->slow_log_writes);
+    return real(file, bytes, count, offset);
+}
 
 static __thread long used_bytes;
 

@@ -32,6 +32,8 @@ pub enum Setting {
     HeldSyncs,
     /// How many syncs have been held, and have not begun.
     WaitingSyncs,
+    /// Each write to a commit log takes so many microseconds for each byte.
+    SlowLogWrites,
 }
 
 /// A kind of sync, by its file.
