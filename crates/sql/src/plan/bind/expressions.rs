@@ -9,13 +9,15 @@ use freshet_value::compare::Comparison;
 use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, SelectItem};
 
+use super::draws::is_draw;
 use super::{Block, QueryBinder};
+use crate::namespace::PG_CATALOG;
 use crate::plan::reads::{Meaning, TableRead};
 use crate::plan::tree::{Condition, Slot, Subquery, Usage};
 use crate::plan::walk::{conjuncts, each_part, renumber_sets};
 use crate::plan::{refuse, simplified_exists};
 use crate::routines::{Caller, RoutineUse};
-use crate::scalar::{Asked, Binder, Expr, Purpose, SetSource, Typed, comparison_type};
+use crate::scalar::{Asked, Binder, Expr, Purpose, SetSource, Typed, comparison_type, name_in_schema};
 
 /// How deep a subquery or an aggregate may lie. Binding recurses, and the scalar binder counts
 /// only the nodes of one expression.
@@ -67,7 +69,8 @@ impl<'a> QueryBinder<'a> {
         }
         each_part(&value.expr, &mut |part| {
             self.nodes += 1;
-            self.is_volatile |= part.is_volatile_call();
+            self.draws += usize::from(is_draw(part));
+            self.is_volatile |= part.is_volatile_call() && !is_draw(part);
             self.changes_settings |= matches!(part, Expr::Call(function, _) if function.name == "set_config");
             self.runs_routines |= matches!(part, Expr::Routine(..));
         });
@@ -148,9 +151,20 @@ impl<'a> QueryBinder<'a> {
             CompoundIdentifier(path) if self.is_only_variable(path) => Ok(None),
             Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             CompoundIdentifier(path) => self.column(path).map(Some),
-            Function(call) if call.over.is_some() => self.deeper(depth, |binder| binder.window(call)).map(Some),
+            Function(call) if let Some(over) = &call.over => {
+                self.deeper(depth, |binder| binder.window(call, over)).map(Some)
+            }
             Function(call) if let Some(name) = super::aggregates::name_of(call) => {
-                self.deeper(depth, |binder| binder.aggregate(name, call)).map(Some)
+                self.deeper(depth, |binder| binder.aggregate(name, call, None)).map(Some)
+            }
+            Function(call) if !call.within_group.is_empty() => {
+                self.deeper(depth, |binder| binder.within_group(call)).map(Some)
+            }
+            Function(call) if is_named(call, "grouping") => {
+                self.deeper(depth, |binder| binder.grouping_call(call)).map(Some)
+            }
+            Function(call) if self.returns_set(call) => {
+                self.deeper(depth, |binder| binder.set_in_outputs(call)).map(Some)
             }
             Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. })
                 if name.to_string().eq_ignore_ascii_case("array") =>
@@ -238,6 +252,10 @@ impl<'a> QueryBinder<'a> {
         self.subqueries.push(Subquery { query, usage, slot, outer_slots, uses: 1 });
         Expr::Column(slot)
     }
+}
+
+fn is_named(call: &ast::Function, name: &str) -> bool {
+    name_in_schema(&call.name, PG_CATALOG).is_some_and(|it| it == name)
 }
 
 /// The type and collation of a subquery's one column, as the query around it sees them.
