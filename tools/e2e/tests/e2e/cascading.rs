@@ -62,8 +62,8 @@ async fn a_replica_leaves_a_relay_whose_disk_lets_commits_only_trickle() {
     sql(&writer, "CREATE TABLE invoices (id int PRIMARY KEY, note text)").await;
     follows(&leaf, &lead).await;
 
-    // No write takes as long as a relay's detour may, and each brings the leaf some commits.
-    machine.set(Setting::SlowLogWrites, 10);
+    // No write is long enough to pass for a stall by itself, and each brings the leaf some commits.
+    machine.set(Setting::SlowLogWrites, 3);
     let writing = async {
         for first in (0..).step_by(500) {
             sql(&writer, &insert(first, first + 499)).await;
