@@ -58,6 +58,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Rows were lost if an index was switched off and on by hand while the decoder polled or was down](index-switched-off-between-readings-loses-rows.md)
 - Fixed: [Rows were lost if a load cleared `indisunique`, or `indisvalid` together with `indisready`](index-switched-off-by-other-flags-loses-rows.md)
 - Fixed: [A job was lost when another was resumed](job-is-lost-when-another-resumes.md)
+- Fixed: [With `pgoutput`, a job lost its rows of a table that was published while the slot was made](job-loses-its-rows-of-a-table-published-while-the-slot-is-made.md)
 - Fixed: [A replica removed kept copies for room, and gave up a store that it could not keep](kept-copies-are-removed-for-room.md)
 - Fixed: [A kept copy lacked a table whose copy the replica had shown, and not yet synced](kept-copy-lacks-a-copy-that-was-not-synced.md)
 - Fixed: [A kept copy lacked a table whose copy had ended just before the replica crashed](kept-copy-lacks-a-table-copied-before-a-crash.md)
@@ -126,6 +127,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The 33rd table to halt was in no kept copy](thirty-third-halted-table-is-in-no-kept-copy.md)
 - **Open:** [A `--trust-disk` that stays in a command line counts again for a disk from before its first use](trust-disk-that-stays-counts-for-an-older-disk.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
+- Fixed: [With `pgoutput`, a table lost a field of a type that only an excluded table had held](type-of-an-excluded-table-loses-its-new-field.md)
 - Fixed: [A savepoint whose transaction the WAL did not name lost its rows after a restart](unnamed-savepoint-is-lost-between-two-cursors.md)
 - Fixed: [A slot that skipped commits was trusted if the WAL before it could not be read](unread-wal-before-a-standbys-slot-passes.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
@@ -155,6 +157,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An array of text that met an array of names kept the database's collation](array-of-text-beside-names-keeps-its-collation.md)
 - Fixed: [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bare-lsn-of-another-running-history-passes.md)
+- Fixed: [With `pgoutput` behind a standby, a commit showed without the rows of an orphaned savepoint](behind-a-standby-a-commit-shows-without-its-orphaned-savepoint.md)
 - Fixed: [A call of a quoted literal runs a function, where the source casts to a domain of that name](call-by-a-domains-name-is-not-taken-for-a-cast.md)
 - Fixed: [`CASE` guarded nothing in a join with no equality](case-in-a-join-guards-nothing.md)
 - Fixed: [A CASE with a dozen branches of subqueries was refused](case-of-a-dozen-subqueries-is-refused.md)
@@ -261,6 +264,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [An inlined `BETWEEN` drew its argument twice](inlined-between-draws-its-argument-twice.md)
+- Fixed: [A count that copies kept interrupting switched off the check for repeated keys](interrupted-count-switches-off-the-check-for-repeated-keys.md)
 - Fixed: [An ISO interval differed by a microsecond](iso-interval-is-rounded-otherwise.md)
 - Fixed: [A job that was resumed twice repeated its rows](job-resumed-twice-repeats-its-rows.md)
 - Fixed: [A join beside a lateral saw a table that is out of scope](join-beside-a-lateral-sees-a-table-that-is-out-of-scope.md)
