@@ -40,6 +40,7 @@ Under endless migrations beside overlapping jobs, those that were open across th
 ## What it costs
 
 The source sends each migrated table once more, and each replica reads it. A rename, a `GRANT` and a `TRUNCATE` cost nothing, and nor does a table whose copy began after those transactions.
+Its one snapshot holds back `VACUUM`, and [gives way to an index build](bugs/comparison-fails-an-index-build-on-the-source.md).
 Scans begin 5 s after a migration, so that one serves a whole burst. While one is under way, each commit is held against its snapshot.
 
 ## The known gaps

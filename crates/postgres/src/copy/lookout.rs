@@ -7,8 +7,11 @@
 
 use std::time::Duration;
 
+use freshet_env::{Priority, Task};
+use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::Instant;
 
+use super::Site;
 use crate::connection::Connection;
 use crate::{Result, Source};
 
@@ -18,6 +21,9 @@ const PERIOD: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+
+/// Between two looks beside a scan in the background, which may take hours. One that is shorter needs no connection.
+const BACKGROUND_PERIOD: Duration = Duration::from_millis(200);
 
 /// The processes that wait for a transaction of ours.
 pub(super) const WAITERS: &str = "
@@ -35,6 +41,35 @@ const HOLDS_UP_ANOTHER: &str =
 pub(super) struct Lookout {
     sql: Connection,
     posted_at: Instant,
+}
+
+/// A lookout in a task of its own, beside a scan that gives way to anybody who waits for its snapshot.
+pub(crate) struct BackgroundLookout {
+    /// It is closed once somebody does.
+    alarm: oneshot::Receiver<()>,
+    _task: Task,
+}
+
+impl BackgroundLookout {
+    pub fn post(site: &Site) -> BackgroundLookout {
+        let ((all_is_well, alarm), source) = (oneshot::channel(), site.source.clone());
+        let _task = site.env.spawn("lookout", Priority::Normal, async move {
+            tokio::time::sleep(BACKGROUND_PERIOD).await;
+            if let Ok(mut lookout) = Lookout::post(&source).await {
+                while !lookout.is_snapshot_awaited().await {
+                    tokio::time::sleep(BACKGROUND_PERIOD).await;
+                }
+            }
+            drop(all_is_well);
+            Ok(())
+        });
+        BackgroundLookout { alarm, _task }
+    }
+
+    /// Whether a snapshot of ours is awaited, or the lookout cannot tell.
+    pub fn has_raised_alarm(&mut self) -> bool {
+        self.alarm.try_recv() != Err(TryRecvError::Empty)
+    }
 }
 
 impl Lookout {

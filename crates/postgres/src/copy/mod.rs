@@ -8,7 +8,7 @@ mod columns;
 mod doubted_key;
 mod generated;
 mod guard;
-mod lookout;
+pub(crate) mod lookout;
 pub(crate) mod new_slot;
 mod other_scans;
 pub(crate) mod planned_code;

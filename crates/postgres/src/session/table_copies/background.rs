@@ -1,5 +1,6 @@
 //! Runs the [counts in the background](freshet_translate::copies::Counts::next_due): one at a time,
-//! and for at most a fifth of the time. One that has begun gives way only to a copy that cannot connect.
+//! and for at most a fifth of the time. One that has begun gives way to a copy that cannot connect,
+//! and to anybody who waits for its snapshot.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -112,7 +113,7 @@ impl TableCopies<'_> {
         match &self.background.count {
             Some(count)
                 if !tables.counts.is_counting_in_background(log)
-                    || self.needs_connections && count.reading.is_some() =>
+                    || self.must_scan_give_way && count.reading.is_some() =>
             {
                 return self.abandon_count(translator).await;
             }

@@ -1,5 +1,6 @@
 //! Has the source sum the tables that are to be [compared](freshet_translate::Comparisons) with it: one at a time, with one
-//! reader, and for at most a fifth of the time. One that has begun gives way only to a copy that cannot connect.
+//! reader, and for at most a fifth of the time. One that has begun gives way to a copy that cannot connect,
+//! and to anybody who waits for its snapshot.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -70,6 +71,10 @@ impl Comparing {
         self.scan.is_some()
     }
 
+    pub fn is_reading(&self) -> bool {
+        self.scan.as_ref().is_some_and(|scan| matches!(scan.stage, Stage::Reading { .. }))
+    }
+
     /// Whether the table has been left alone for long enough since its last scan.
     fn has_rested(&self, table: &Replicated, now: Instant) -> bool {
         let pause = |last: &Scanned| if last.version == table.version { last.patience } else { TABLE_PAUSE };
@@ -99,7 +104,7 @@ impl TableCopies<'_> {
         let goes_on = match &mut scan.stage {
             _ if !tables.comparisons.is_sound(log) => false,
             Stage::Reading { answer, .. } => match answer.try_recv() {
-                Err(TryRecvError::Empty) => !self.needs_connections,
+                Err(TryRecvError::Empty) => !self.must_scan_give_way,
                 Ok(Some((summed, mark))) => {
                     log.expect_landmark(mark.landmark);
                     scan.stage = Stage::Read(summed, mark.inserted);

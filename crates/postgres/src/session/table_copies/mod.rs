@@ -34,6 +34,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::Result;
 use crate::catalog::poller::Mailbox;
 use crate::connection::Connection;
+use crate::copy::lookout::BackgroundLookout;
 use crate::copy::snapshot::HeldSnapshot;
 use crate::copy::{Copied, Copier, Failure, Site, Target};
 
@@ -70,8 +71,10 @@ pub(super) struct TableCopies<'a> {
     spare: Option<Connection>,
     /// Something has happened after which another piece might start, or the copy of all end.
     has_news: bool,
-    /// A copy has failed since the last [`TableCopies::tend`], perhaps for lack of a connection.
-    needs_connections: bool,
+    /// While a count or a comparison is being read.
+    lookout: Option<BackgroundLookout>,
+    /// Since the last [`TableCopies::tend`], that has raised its alarm, or a copy has failed and may lack a connection.
+    must_scan_give_way: bool,
     /// When a piece last got further.
     moved_at: Instant,
 }
@@ -94,7 +97,8 @@ impl<'a> TableCopies<'a> {
             idle,
             spare: None,
             has_news: true,
-            needs_connections: false,
+            lookout: None,
+            must_scan_give_way: false,
             moved_at: Instant::now(),
         }
     }
@@ -153,7 +157,7 @@ impl<'a> TableCopies<'a> {
                 }
             }
             Err(why) => {
-                self.needs_connections = true;
+                self.must_scan_give_way = true;
                 for oid in Vec::from_iter(piece.members.keys().copied()) {
                     self.fail(place, oid, Failure::Passing(why.to_string()), translator);
                 }
@@ -198,9 +202,12 @@ impl<'a> TableCopies<'a> {
             self.start_pieces(translator).await;
             translator.log.try_to_finish_copy_of_all();
         }
+        self.must_scan_give_way |= self.lookout.as_mut().is_some_and(BackgroundLookout::has_raised_alarm);
         self.tend_count(translator).await;
         self.tend_comparison(translator, sql).await?;
-        self.needs_connections = false;
+        self.must_scan_give_way = false;
+        let is_reading = self.background.reading().is_some() || self.comparing.is_reading();
+        self.lookout = is_reading.then(|| self.lookout.take().unwrap_or_else(|| BackgroundLookout::post(&self.site)));
         let catalog = translator.log.catalog();
         if catalog.copy_of_all.is_some() {
             if self.pieces.iter().any(|piece| piece.kept_at.is_some() && piece.failure.is_none()) {
@@ -361,7 +368,7 @@ impl<'a> TableCopies<'a> {
                         self.read_at(held, vec![target], Some(readers))
                     }
                     Err(why) => {
-                        self.needs_connections = true;
+                        self.must_scan_give_way = true;
                         self.queue.put_off(oid, RETRY_PAUSE_MIN);
                         let Translator { log, tables, .. } = translator;
                         return tables.note_setback(log, oid, format!("a part of its copy failed: {why}"));
@@ -384,7 +391,7 @@ impl<'a> TableCopies<'a> {
         let (held, snapshot) = match self.take_snapshot().await {
             Ok(taken) => taken,
             Err(why) => {
-                self.needs_connections = true;
+                self.must_scan_give_way = true;
                 for &(oid, _) in tables {
                     self.queue.put_off(oid, queue::PAUSE_MAX);
                     translator.tables.begin_again(&mut translator.log, oid, format!("the last copy failed: {why}"));

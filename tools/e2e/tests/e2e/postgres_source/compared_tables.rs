@@ -102,6 +102,24 @@ async fn a_comparison_waits_for_the_jobs_that_were_open_and_outlasts_a_restart_o
     wait_until_matched(&trio, "meters").await;
 }
 
+/// The new columns take no room, and make the table's scan some tens of gigabytes long.
+#[tokio::test]
+async fn a_comparison_gives_way_to_an_index_build() {
+    let trio =
+        start(&format!("{ORDERS} {METERS} INSERT INTO orders SELECT generate_series(1, 200000)"), &PGOUTPUT).await;
+    let columns = Vec::from_iter((1..=40).map(|n| format!("ADD long_{n} text DEFAULT repeat('x', 7000)")));
+    trio.run(&format!("ALTER TABLE orders {}", columns.join(", "))).await;
+    trio.wait_on_source(
+        "count(*) > 0 FROM pg_stat_activity
+         WHERE application_name = 'freshet' AND backend_xmin IS NOT NULL AND query ~ 'long_1' AND pid <> pg_backend_pid()",
+    )
+    .await;
+    let builder = trio.postgres.connect().await;
+    sql(&builder, "SET lock_timeout = '60s'").await;
+    sql(&builder, "CREATE INDEX CONCURRENTLY ON meters (id)").await;
+    assert!(!trio.decoder.log().contains("orders matches"), "the build has waited for the whole scan");
+}
+
 /// The catalog keeps no trace of the index, and the table's key is what it was.
 #[tokio::test]
 async fn rows_are_gone_that_a_purge_deletes_under_an_identity_that_came_and_went() {

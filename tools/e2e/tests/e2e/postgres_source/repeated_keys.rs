@@ -76,7 +76,9 @@ async fn a_count_in_the_background_outlasts_copies_and_leaves_the_old_balance_in
     trio.run(NEW_ORDERS).await;
     let _lock = trio.begin("LOCK orders").await;
     trio.run("CREATE EXTENSION citext").await;
-    let waiter = "SELECT pid FROM pg_locks WHERE relation = 'orders'::regclass AND NOT granted";
+    // The reader of the mirror may wait for that lock too.
+    let waiter = "SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
+                  WHERE relation = 'orders'::regclass AND NOT granted AND query ~ 'tcp_user_timeout.*LOCK TABLE ONLY'";
     let counter = async || wait_for("the count to wait", async || trio.run(waiter).await.pop()).await;
     let (first, copies) = (counter().await, trio.copies_of("summary"));
     trio.run("REFRESH MATERIALIZED VIEW summary").await;
