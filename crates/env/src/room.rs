@@ -68,6 +68,11 @@ impl Room {
         lacking.map_or(Ok(()), |gauge| Err(gauge.full(bytes)))
     }
 
+    /// Fails well before [`Room::check`] does. It is for files that a node can do without, which must not stop it.
+    pub fn check_to_spare(&self) -> Result<(), Fault> {
+        self.check_fits(self.reserve_bytes() / 2)
+    }
+
     pub fn reserve_bytes(&self) -> u64 {
         self.0.as_ref().map_or(0, |gauge| gauge.reserve_bytes)
     }

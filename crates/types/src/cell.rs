@@ -27,10 +27,12 @@ impl Kind {
     pub const ABSENT: Kind = Kind(0xff);
     pub const NULL: Kind = Kind(tag::NULL as u16);
 
+    #[inline]
     pub fn tag(self) -> u8 {
         self.0 as u8
     }
 
+    #[inline]
     pub fn scale(self) -> u8 {
         (self.0 >> 8) as u8
     }

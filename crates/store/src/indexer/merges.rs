@@ -104,6 +104,7 @@ async fn merge(access: &TaskAccess, table: TableId, kept: &KeptIndex, inputs: Ve
     let runs = Vec::from_iter(inputs.iter().map(|input| input.run.run.clone()));
     let mut merge = RunMerge::new(&runs, renumber);
     let mut out = access.with(|Shared { indexes, engine, .. }| {
+        engine.manifest.env.room.check_to_spare()?;
         engine.manifest.env.room.check_fits(runs.iter().map(|run| run.file().bytes()).sum())?;
         SegmentRun::create(&indexes.files, table, kept.id).map_err(indexes.failed())
     })?;

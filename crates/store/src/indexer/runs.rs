@@ -89,7 +89,7 @@ fn index_from_file(
     kept: &[Arc<KeptIndex>],
     interrupt: &dyn Interruptible,
 ) -> Result<(), Fault> {
-    shared.engine.manifest.env.room.check()?;
+    shared.engine.manifest.env.room.check_to_spare()?;
     let (list, mut inputs, mut cursor) = (list_of(kept), Inputs::default(), piece.segment.cursor());
     // Even the versions before `piece.from` are indexed: after a crash they may count again.
     cursor.seek(&[])?;
@@ -103,7 +103,8 @@ fn index_from_file(
 /// Indexes a segment that has been written from `versions`, and is yet to be named. If that fails,
 /// the segment is indexed later, as a sealed one is.
 pub fn index_ahead(shared: &Shared, piece: &Piece, versions: &[Version]) {
-    let Some(kept) = shared.indexes.table(piece.table).map(|table| table.kept()) else { return };
+    let has_room = |_: &_| shared.engine.manifest.env.room.check_to_spare().is_ok();
+    let Some(kept) = shared.indexes.table(piece.table).map(|table| table.kept()).filter(has_room) else { return };
     let (list, mut inputs) = (list_of(&kept), Inputs::default());
     versions.iter().zip(0..).for_each(|(version, number)| inputs.push(&list, number, version.head.op, version.row));
     _ = shared.indexes.write_runs(piece, &kept, &inputs, &());

@@ -191,7 +191,7 @@ impl Upkeep<'_> {
     }
 
     fn begin_rescan(&mut self) -> Result<(), Fault> {
-        self.shared.engine.manifest.env.room.check()?;
+        self.shared.engine.manifest.env.room.check_to_spare()?;
         let all = Vec::from_iter(self.of_table.kept().iter().map(|kept| kept.index.clone()));
         let covered = all.iter().filter(|index| self.recent.covered.position(index.id()).is_some()).cloned().collect();
         self.of_table.folded_versions.store(0, Relaxed);
@@ -206,7 +206,7 @@ impl Upkeep<'_> {
 
     /// Reads about one sheet's worth of the engine.
     fn go_on_rescanning(&mut self, rescan: &Rescan, list: Arc<IndexList>) -> Result<(), Fault> {
-        self.shared.engine.manifest.env.room.check()?;
+        self.shared.engine.manifest.env.room.check_to_spare()?;
         let span = layout::span(self.table, &KeyRange { start: rescan.next.clone(), end: None });
         let (mut sifter, mut target) = (Sifter::new(self.shared, list.clone(), VersionsSeen::All), Target::default());
         let mut cursor = self.shared.engine.rows.cursor(Access::Bulk(&span.end));

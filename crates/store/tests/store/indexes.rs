@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_store::{Snapshot, Store};
+use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
 use freshet_types::database::{IndexSource, View};
 use freshet_types::index::{EntryRange, Found, Index, IndexRead, Interruptible, Order, Probe};
 use freshet_types::partial::PartialRow;
@@ -118,6 +118,23 @@ pub fn definition(id: TableId, columns: usize) -> Vec<u8> {
     let (key, row, mut changes) = (Table::catalog_key(&table.name), table.to_catalog_row(), Vec::new());
     Change { op: Op::Update, table: TableId::CATALOG, key: &key, row: &row }.encode(&mut changes);
     changes
+}
+
+#[test]
+fn an_index_is_built_only_with_room_to_spare_beyond_the_reserve() {
+    rig::simulated(1, async |rig| {
+        let (machine, index) = (rig.machine.as_ref().unwrap(), on_places(&[1]));
+        machine.set_disk_capacity(Some(140 << 20));
+        let env = rig.env().with_reserve("/".as_ref(), Some(100 << 20)).unwrap();
+        let options = StoreOptions { memory_bytes: 16 << 20, engine: EngineKind::Simulated, segment_bytes: 4096 };
+        let mut feeder = Feeder::new(Store::create(&env, &rig.path("store"), Lsn::FIRST, options).unwrap());
+        feeder.load(0..3);
+        assert_eq!(feeder.count(&index, 7, u64::MAX), Some(3));
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        assert_eq!(run_files(rig), [""; 0]);
+        machine.set_disk_capacity(Some(160 << 20));
+        until("it is built", || is_built(&feeder.store.snapshot(), TABLE, &index)).await;
+    });
 }
 
 #[test]
