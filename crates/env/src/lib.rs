@@ -63,11 +63,6 @@ pub trait Clock: Send + Sync {
     fn stalled(&self, _period: Range<Timestamp>) -> Duration {
         Duration::ZERO
     }
-
-    /// The processor time that the calling thread has had. `None` where that means nothing, as in a simulation.
-    fn processor_time(&self) -> Option<Duration> {
-        None
-    }
 }
 
 pub trait Random: Send + Sync {

@@ -39,7 +39,6 @@ use crate::node::Node;
 use crate::passing::Passing;
 use crate::source_history::has_source_rows;
 use crate::staging::Staging;
-use crate::starving::BatchTimer;
 
 /// During a backlog, the snapshot moves after about this many bytes of changes.
 const BATCH_BYTES: usize = 1 << 20;
@@ -290,7 +289,6 @@ impl Applier {
                 return Ok(());
             }
             self.node.activity.lock().awaited = Some((xid, last.through));
-            self.store.release_right_of_way();
             let began = *waiting_since.get_or_insert_with(|| self.node.env.clock.now());
             progress.changed().await.map_err(|_| Fault::Stopping)?;
             self.node.slow_commits.lock().on_staging_wait(began..self.node.env.clock.now());
@@ -344,18 +342,10 @@ impl Applier {
     async fn write_batch(&mut self) -> Result<(), Fault> {
         // Only a simulation's budget is small enough to matter here.
         let share_bytes_min = (self.node.options.memory_bytes / 2048).clamp(1, SHARE_BYTES_MIN) as usize;
-        let (commits, bytes, store) = (take(&mut self.batch), take(&mut self.bytes), self.store.clone());
-        let share_min = commits.len().div_ceil((bytes / share_bytes_min).max(1)).max(1);
-        if bytes < share_bytes_min {
-            return if commits.is_empty() { Ok(()) } else { store.apply(&commits) };
-        }
-        let timer = BatchTimer::start(&self.node.env.clock);
-        let timing = timer.clone();
-        self.pool.run_shared(commits, share_min, move |share| timing.time(|| store.apply(share))).await?;
-        if timer.was_starved(bytes >= BATCH_BYTES) {
-            self.store.claim_right_of_way();
-        }
-        Ok(())
+        let (commits, shares, store) =
+            (take(&mut self.batch), take(&mut self.bytes) / share_bytes_min, self.store.clone());
+        let share_min = commits.len().div_ceil(shares.max(1)).max(1);
+        self.pool.run_shared(commits, share_min, move |share| store.apply(share)).await
     }
 
     async fn publish(&mut self) -> Result<(), Fault> {

@@ -72,14 +72,8 @@ async fn count_written_tables(store: &Store) -> Result<Infallible, Fault> {
     loop {
         sleep(ROUND_PAUSE).await;
         for table in store.balances().tables(Standing::Written) {
-            let (mut began, mut count) = (Instant::now(), store.snapshot().count(table)?);
-            while count.as_mut().is_some_and(RowCount::step) {
-                yield_now().await;
-                let paused = Instant::now();
-                store.give_way().await;
-                began += paused.elapsed();
-            }
-            drop(count);
+            let (began, count) = (Instant::now(), store.snapshot().count(table)?);
+            finish(count).await;
             sleep(began.elapsed() * REST_FACTOR).await;
         }
     }

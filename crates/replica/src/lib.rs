@@ -39,7 +39,6 @@ mod slow_commits;
 mod source_history;
 mod staging;
 mod staleness;
-mod starving;
 mod status;
 mod stopgap;
 mod supervisor;

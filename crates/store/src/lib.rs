@@ -43,7 +43,6 @@ mod maintenance;
 mod metadata;
 mod newest;
 mod readers;
-mod right_of_way;
 mod seal;
 mod segments;
 mod shared;

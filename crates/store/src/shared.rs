@@ -12,7 +12,6 @@ use crate::indexes::Indexes;
 use crate::lasting::LastingSnapshots;
 use crate::metadata::{Metadata, MetadataWriter};
 use crate::readers::SnapshotPin;
-use crate::right_of_way::RightOfWay;
 use crate::segments::{Layers, Shown};
 use crate::system::{self, Key};
 use crate::transactions::StatusLookup;
@@ -26,7 +25,6 @@ pub struct Shared {
     pub splitting: Mutex<()>,
     pub indexes: Indexes,
     pub balances: Balances,
-    pub right_of_way: Arc<RightOfWay>,
     pub lasting: LastingSnapshots<Arc<SnapshotPin>>,
     /// See [`Store::amend_definitions`](crate::Store::amend_definitions).
     pub amended: OnceLock<BTreeMap<TableId, Arc<Table>>>,

@@ -29,7 +29,7 @@ use crate::system::{self, DeferredCommit, Flushed, Key, Recovered};
 use crate::transactions::TransactionStatus;
 use crate::visibility::Visibility;
 use crate::writer::VersionWriter;
-use crate::{Balances, HorizonPin, Newest, Snapshot, right_of_way};
+use crate::{Balances, HorizonPin, Newest, Snapshot};
 
 const ADMISSION_POLL: Duration = Duration::from_millis(2);
 /// No entry is retired in the midst of a vacuum. So bulk writers wait for the next, once the transactions that have ended since
@@ -157,18 +157,8 @@ impl Store {
             ..Metadata::default()
         });
         let indexes = Indexes::open(env, dir, options.memory_bytes)?;
-        let (splitting, balances, right_of_way, amended) = Default::default();
-        let shared = Arc::new(Shared {
-            engine,
-            visibility,
-            metadata,
-            splitting,
-            indexes,
-            balances,
-            right_of_way,
-            lasting,
-            amended,
-        });
+        let (splitting, balances, amended) = Default::default();
+        let shared = Arc::new(Shared { engine, visibility, metadata, splitting, indexes, balances, lasting, amended });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
             env: env.clone(),
@@ -230,7 +220,6 @@ impl Store {
 
     /// The same, but compactions may be `slack` times as far behind. Memory allows no such slack.
     pub async fn admit_bulk_with_slack(&self, slack: impl Fn() -> u64) {
-        self.give_way().await;
         let Shared { engine, metadata, .. } = &*self.0.shared;
         let is_behind = || engine.is_behind(slack()) || metadata.lock().unvacuumed_bytes >= self.0.unvacuumed_bytes_max;
         if is_behind() {
@@ -239,25 +228,6 @@ impl Store {
                 tokio::time::sleep(ADMISSION_POLL).await;
             }
         }
-    }
-
-    /// Pauses bulk writers, the vacuum and compactions for a moment, for a caller of [`Store::apply`] that is behind and
-    /// short of processors. They go on if they have had too little time lately, and so do compactions that are behind.
-    pub fn claim_right_of_way(&self) {
-        let Shared { engine, right_of_way, .. } = &*self.0.shared;
-        if right_of_way.claim() && !engine.is_behind(1) {
-            engine.pause_compactions(right_of_way::LEASE);
-        }
-    }
-
-    /// Waits while the right of way is [claimed](Store::claim_right_of_way). It is for work that nobody waits for.
-    pub async fn give_way(&self) {
-        self.0.shared.right_of_way.give_way().await;
-    }
-
-    /// Lets bulk writers go on at once, for a caller that is about to wait for them.
-    pub fn release_right_of_way(&self) {
-        self.0.shared.right_of_way.release();
     }
 
     /// Writes changes of a large transaction, the first at position `start`. They are discarded

@@ -6,7 +6,6 @@ use std::sync::LazyLock;
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use cpu_time::ThreadTime;
 use freshet_types::{Intervals, Timestamp};
 use parking_lot::Mutex;
 
@@ -56,9 +55,5 @@ impl Clock for WallClock {
         // After a stall, the asker may well run before the thread does.
         stalls.note_lateness();
         stalls.past.total_within(period)
-    }
-
-    fn processor_time(&self) -> Option<Duration> {
-        ThreadTime::try_now().ok().map(|time| time.as_duration())
     }
 }

@@ -126,9 +126,6 @@ pub trait Engine: Send + Sync {
     /// See [`Store::pace_compactions`](crate::Store::pace_compactions).
     fn pace_compactions(&self, rate_max: Option<f64>);
 
-    /// Has compactions stand still for so long from now. Flushes go on.
-    fn pause_compactions(&self, _time: Duration) {}
-
     /// Whether flushes or compactions are so far behind that bulk writers should wait. `slack`
     /// multiplies the limits on compactions.
     fn is_behind(&self, slack: u64) -> bool;

@@ -185,10 +185,6 @@ impl Engine for Layers {
         self.rows.pace_compactions(rate_max);
     }
 
-    fn pause_compactions(&self, time: Duration) {
-        self.rows.pause_compactions(time);
-    }
-
     fn is_behind(&self, slack: u64) -> bool {
         self.rows.is_behind(slack)
     }

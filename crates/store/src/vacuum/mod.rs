@@ -79,10 +79,9 @@ pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
     access.with(|shared| shared.engine.manifest.remove_unnamed(&*shared.engine.rows))
 }
 
-/// Takes one step, once the applier and the engine have room for it.
+/// Takes one step, once the engine has room for it.
 async fn step<T>(access: &TaskAccess, work: impl FnOnce(&Shared) -> Result<T, Fault>) -> Result<T, Fault> {
     yield_now().await;
-    access.with(|shared| Ok(shared.right_of_way.clone()))?.give_way().await;
     while access.with(|shared| Ok(shared.engine.is_behind(1)))? {
         sleep(BEHIND_PAUSE).await;
     }

@@ -16,7 +16,6 @@ mod races;
 mod reading;
 mod recovery;
 mod rig;
-mod right_of_way;
 mod scale;
 mod segments;
 mod zones;

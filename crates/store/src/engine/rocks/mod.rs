@@ -330,10 +330,6 @@ impl Engine for Rocks {
         self.pacer.set(rate_max);
     }
 
-    fn pause_compactions(&self, time: Duration) {
-        self.pacer.pause(time);
-    }
-
     fn is_behind(&self, slack: u64) -> bool {
         bulk_limits(slack).into_iter().any(|(name, limit)| self.property(name) >= limit)
     }
