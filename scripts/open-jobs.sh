@@ -11,7 +11,7 @@ here=$(dirname "$0")
 # shellcheck source=scripts/scratch-cluster.sh
 source "$here/scratch-cluster.sh"
 source_url=postgres://postgres@127.0.0.1:$((port + 99))/postgres
-trap 'remove_source; remove_cluster' EXIT
+trap 'jobs -p | xargs -r kill; remove_source; remove_cluster' EXIT
 remove_source() { "$here/postgres-peer.sh" destroy "$scratch/postgres"; }
 
 start_nodes() { start_cluster --source "$source_url" --decoders 2 --replicas 1 --decoder-memory 256MB --replica-memory 2GB; }
