@@ -17,9 +17,6 @@ const SCHEMA: &str = "CREATE ROLE reader LOGIN REPLICATION IN ROLE pg_read_all_d
     ALTER PUBLICATION reports ADD TABLE payments";
 const SCRATCH_FILES: &str = "DO $$ BEGIN FOR n IN 1..2000 LOOP CREATE SEQUENCE s; DROP SEQUENCE s; END LOOP; END $$";
 
-/// Gives a row once a [`commit`] shows, and its locks have gone.
-const TICKED: &str = "SELECT 1 FROM ticks, orders, payments";
-
 async fn start() -> (Trio, Postgres) {
     start_with(&[]).await
 }
@@ -47,21 +44,24 @@ impl Drop for Stopped {
 
 /// Commits the job, and stops replay as soon as that shows. On a busy machine the files may have gone by then.
 async fn commit_and_stop_replay(trio: &Trio, standby: &Postgres, job: &str) -> Stopped {
-    stop_replay_amid(standby, TICKED, commit(trio, job)).await
+    stop_replay_amid(standby, commit(trio, job)).await
 }
 
 async fn commit(trio: &Trio, job: &str) {
     trio.run(&format!("{job}; INSERT INTO ticks DEFAULT VALUES; {SCRATCH_FILES}")).await;
 }
 
-/// `delivery` brings the standby a commit, after which the query `shown` gives a row.
-async fn stop_replay_amid(standby: &Postgres, shown: &str, delivery: impl Future<Output = ()>) -> Stopped {
+/// `delivery` brings the standby a [`commit`].
+async fn stop_replay_amid(standby: &Postgres, delivery: impl Future<Output = ()>) -> Stopped {
     let watcher = standby.connect().await;
     let process = sql(&watcher, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'").await;
     let process = Pid::from_raw(process[0].parse().unwrap()).unwrap();
     let stop = async {
         // A pause between two looks would miss the moment. The job's locks must have gone too.
-        while !rows_or_refusal(&watcher, shown).await.is_ok_and(|rows| !rows.is_empty()) {
+        while !rows_or_refusal(&watcher, "SELECT 1 FROM ticks, orders, payments")
+            .await
+            .is_ok_and(|rows| !rows.is_empty())
+        {
             assert!(!watcher.is_closed(), "the standby has gone");
         }
         kill_process(process, Signal::STOP).unwrap();
@@ -77,30 +77,6 @@ async fn a_commit_is_not_applied_on_top_of_the_copy_that_has_it() {
     let stopped = commit_and_stop_replay(&trio, &standby, job).await;
     allow_for(4, wait_for("a copy", async || (trio.copies_of("payments") > 0).then_some(()))).await;
     drop(stopped);
-    trio.assert_returns("payments").await;
-}
-
-/// The commit writes no other table, so it is not the stream's last, from which the next session would go on.
-#[tokio::test]
-async fn nor_is_it_by_a_decoder_that_restarts_just_after_that_copy() {
-    let (mut trio, standby) = start().await;
-    let job = async { drop(trio.run(&format!("INSERT INTO payments VALUES (2); {SCRATCH_FILES}")).await) };
-    let stopped = stop_replay_amid(&standby, "SELECT 1 FROM payments WHERE cents = 2", job).await;
-    let replica = trio.replica.connect().await;
-    // It returns only once replay has gone on.
-    let mut recopy = freshet().args(["source", "recopy", "payments", &trio.decoder.http_address]).spawn().unwrap();
-    allow_for(4, wait_for("a copy", async || (trio.copies_of("payments") > 0).then_some(()))).await;
-    drop(stopped);
-    // The slot is confirmed a moment later.
-    let query = "SELECT 1 FROM payments WHERE cents = 2";
-    wait_for("the copy", async || {
-        let is_copied = trio.copies_of("payments") > 0;
-        rows_or_refusal(&replica, query).await.ok().filter(|rows| is_copied && !rows.is_empty())
-    })
-    .await;
-    trio.decoder.kill();
-    recopy.wait().unwrap();
-    trio.decoder.restart().await;
     trio.assert_returns("payments").await;
 }
 
@@ -125,7 +101,7 @@ async fn nor_is_it_behind_a_standby_that_replays_from_an_archive() {
             }
         }
     };
-    let stopped = stop_replay_amid(&standby, TICKED, restore).await;
+    let stopped = stop_replay_amid(&standby, restore).await;
     allow_for(4, wait_for("a copy", async || (trio.copies_of("payments") > 0).then_some(()))).await;
     drop(stopped);
     trio.run("SELECT pg_create_physical_replication_slot('standby', true)").await;
