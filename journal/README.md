@@ -61,6 +61,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [241](241-what-the-stream-says-of-a-commit.md) What the stream says of a commit, and where later needs fit
 - [710](710-files-that-must-agree.md) Files that must agree
 - [740](740-a-links-own-delay.md) A link's own delay
+- [812](812-leaving-a-relay-that-starves-jobs.md) Leaving a relay that starves jobs
 
 ## The store
 
@@ -91,6 +92,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [326](326-segments-for-counted-tables.md) Segments for tables with no key
 - [571](571-reads-among-a-jobs-segments.md) Reads among a job's segments
 - [572](572-a-backlog-is-sealed.md) Sealing a backlog of small commits
+- [830](830-reads-amid-a-fold.md) Reads amid a fold
 
 ## Indexes
 
@@ -184,6 +186,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [602](602-checking-queries-and-forwarding.md) Checking an application's queries, and a design for forwarding the rest
 - [730](730-which-errors-a-handler-catches.md) A handler catches only an error that is marked as the source's
 - [750](750-arrays-in-loops.md) Arrays in loops
+- [850](850-more-of-a-page-by-row.md) More of a page by row
+- [851](851-wide-rows-and-repeated-loops.md) Wide rows, and loops that repeat
 
 ## Memory
 
@@ -313,8 +317,10 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [800](800-a-change-costs-the-same-beside-any-number-of-jobs.md) A change costs the same beside any number of open jobs
 - [801](801-bookmarks-carry-only-what-is-new.md) Bookmarks carry only what is new
 - [810](810-signs-of-life.md) Signs of life
+- [811](811-a-first-copy-of-50000-tables.md) A first copy of 50,000 tables
 - [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
 - [821](821-whole-transactions-for-a-starving-table.md) Whole transactions for a table that starves
+- [840](840-one-sync-for-a-commit.md) One sync for a commit
 
 ## Security
 

@@ -383,6 +383,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
 - Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
+- Fixed: [A cast to a column's own precision was a second key of grouping sets](rounded-key-of-grouping-sets-is-a-second-key.md)
 - Fixed: [A cast to a row kept what its fields cut](row-cast-in-a-function-keeps-what-its-fields-cut.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](row-removed-by-pg-surgery-after-a-rewrite-stays.md)
@@ -823,6 +824,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`pg_restore --clean --no-comments` into the source stopped the decoder](restore-without-comments-stops-the-decoder.md)
 - Fixed: [A replica of a restored copy stopped the group that the copy was taken from](restored-copy-stops-the-group.md)
 - Fixed: [A voter that had asked the wrong voters stopped for good, though its group had lost nothing](returning-voter-stops-for-good.md)
+- Fixed: [The roles waited behind a search of all views](roles-wait-behind-a-search-of-all-views.md)
 - Fixed: [A rollback to a savepoint ends a `FOR UPDATE` portal that was bound before it](rollback-ends-an-older-locking-portal.md)
 - Fixed: [A job that filled a node's disk within a savepoint stopped it, even once that was rolled back and the rest had committed](rollback-to-a-savepoint-leaves-a-node-full.md)
 - Fixed: [A job that uses up a follower's quota to the last byte stops it, even once it is rolled back](rolled-back-job-leaves-a-quota-used-up.md)
@@ -910,6 +912,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The first readers of a row that has grown in small steps take a replica far over its budget](first-readers-of-a-grown-row.md)
 - Fixed: [A window's `first_value` was copied for each row, outside the budget](first-value-is-copied-outside-the-budget.md)
 - Fixed: [A fold that renumbered copied rows hid them from probes](fold-that-renumbers-copied-rows-hides-them-from-probes.md)
+- Fixed: [Followers stayed with a relay that starved their jobs](followers-stay-with-a-relay-that-starves-jobs.md)
+- Fixed: [Followers stayed with a relay whose disk stalled](followers-stay-with-a-relay-whose-disk-stalls.md)
 - Fixed: [Wide rows that have been freed take up much of a small replica's budget](freed-wide-rows-stay-in-every-arena.md)
 - Fixed: [Wide rows that were rolled back during a compaction kept their room on the disk](garbage-deleted-by-name-keeps-its-room.md)
 - Fixed: [A statement could get `53200` without having waited for memory](gatherer-inherits-an-old-wait-in-vain.md)
@@ -933,6 +937,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A join gathered thousands of long rows if they followed short ones](joins-gather-long-rows-that-follow-short-ones.md)
 - Fixed: [A label that was renamed back cost a copy](label-renamed-back-costs-a-copy.md)
 - Fixed: [Many labels that were added in one place cost a copy](labels-added-in-one-place-cost-a-copy.md)
+- Fixed: [Behind PostgreSQL, lag is many syncs long](lag-is-many-syncs-long.md)
 - Fixed: [A replica grew with every large transaction that it was behind by](lagging-replica-lists-every-spool.md)
 - Fixed: [A write that waited kept the trees of all the statements after it](later-statements-wait-with-their-trees.md)
 - Fixed: [A decoder with the least budget passed it during a fresh copy](least-decoder-passes-its-budget-in-a-fresh-copy.md)
@@ -975,6 +980,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Quoting a text again and again took memory without bound](quoting-again-and-again-has-no-bound.md)
 - Fixed: [`RAISE` built its message outside the budget](raise-builds-its-message-outside-the-budget.md)
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](ranges-of-a-copy-overrun-a-thin-link.md)
+- Fixed: [A small report could take seconds while many jobs' rows were folded](reads-amid-a-fold-step-over-its-tombstones.md)
 - Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](reads-queue-behind-jobs-for-wide-rows.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](reconnect-makes-small-commits-wait.md)
 - Fixed: [Records' types took memory without bound](records-shapes-are-never-freed.md)
@@ -996,6 +1002,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A lock on a table that is a column's type holds up all commits](row-type-makes-commits-wait-for-a-lock.md)
 - Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](rows-computed-in-whole-batches-exceed-memory.md)
 - Fixed: [Rows under an outer savepoint held up all commits](rows-under-an-outer-savepoint-hold-up-commits.md)
+- Fixed: [A series joined to a few rows was a report](series-joined-to-a-table-is-a-report.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](set-tablespace-after-a-load-costs-a-copy.md)
 - Fixed: [A short query was planned as a report if its table's count ended meanwhile](short-query-becomes-a-report-as-a-count-ends.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
@@ -1008,6 +1015,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A source and its lone decoder that are restored from one moment can cost a needless copy of all tables](source-and-decoder-restored-together-now-cost-a-full-copy.md)
 - Fixed: [After a restart of the source, commits waited for the WAL of old transactions](source-restart-makes-commits-wait-for-old-wal.md)
 - Fixed: [Loading a table with many optional columns takes a replica over its budget](sparse-columns-exceed-replica-memory.md)
+- Fixed: [A stalled sync on the source held back commits that were flushed already](stalled-sync-holds-back-flushed-commits.md)
 - Fixed: [After `pg_surgery`, each reconnect cost a copy until the next commit](surgery-costs-a-copy-at-every-reconnect.md)
 - Fixed: [Built-in primary: the definitions of thousands of tables exceeded `--memory`](table-definitions-overrun-the-primarys-memory.md)
 - Fixed: [A table that an open load had written was taken for empty](table-with-an-open-load-is-taken-for-empty.md)
@@ -1026,6 +1034,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With `--read wal`, another database's commit that waits for a standby holds up all of ours](wal-other-database-holds-commits-up.md)
 - Fixed: [The decoder's memory grows with a job's subtransactions](wal-savepoints-exceed-memory.md)
 - Fixed: [Pieces of wide rows that were garbage stayed on the disk for ever](wide-garbage-leaves-pieces-on-disk.md)
+- Fixed: [One wide row made a read by an index a scan of its table](wide-row-makes-an-index-scan-a-table-scan.md)
 - Fixed: [Wide rows took a decoder of voters over its memory, the more so for each follower](wide-rows-exceed-decoder-memory.md)
 - Fixed: [Wide rows took a replica over its least budget](wide-rows-exceed-follower-memory.md)
 - **Open:** [Rows of many megabytes take a decoder of PostgreSQL over a small budget](wide-rows-exceed-postgres-decoder-memory.md)
@@ -1036,6 +1045,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## False errors and refusals
 
 - **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
+- Fixed: [A busy follower blamed its link](busy-follower-blames-its-link.md)
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)
