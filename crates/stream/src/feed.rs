@@ -4,12 +4,15 @@
 //! Committed transactions go first, in commit order, because the commit lane is waiting for them.
 //! Open ones then take turns, a chunk each, so that a modest one never queues behind a huge one.
 //! Tables' copies come last, since a replica commits those whenever it has them.
+//!
+//! A round has only the spools that have grown, so an idle job costs a reader nothing.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use freshet_net::peer::{Broken, Holdings};
-use freshet_types::Lsn;
+use freshet_types::{Lsn, Xid};
 use parking_lot::Mutex;
 
 use crate::spool::Entry;
@@ -32,7 +35,13 @@ pub struct Feed {
     scope: FeedScope,
     holdings: Holdings,
     /// The open transactions that have not had their turn in this round.
-    round: VecDeque<Arc<Spool>>,
+    round: BTreeSet<Xid>,
+    /// Those that have had a chunk in it, and may have more.
+    next_round: BTreeSet<Xid>,
+    /// The open copies that have grown, until they have no more.
+    copies: BTreeSet<Xid>,
+    /// See [`SpoolTable::grown_since`].
+    appends_seen: Option<u64>,
     /// `holdings.whole`, where retention can see it.
     pin: Arc<Mutex<Lsn>>,
 }
@@ -54,7 +63,8 @@ struct Found {
 impl Feed {
     pub fn new(stream: &Stream, holdings: Holdings, scope: FeedScope) -> Feed {
         let pin = stream.pin(holdings.whole);
-        Feed { stream: stream.clone(), scope, holdings, round: VecDeque::new(), pin }
+        let (round, next_round, copies, appends_seen) = Default::default();
+        Feed { stream: stream.clone(), scope, holdings, round, next_round, copies, appends_seen, pin }
     }
 
     /// The next chunk, which then counts as held. `None` until [`Stream::watch_spools`] changes.
@@ -98,20 +108,31 @@ impl Feed {
         if let Some(found) = self.next_turn(&table)? {
             return Ok(Some(found));
         }
-        if all_whole {
+        if all_whole && self.holdings.held.len() > table.open.len() {
             self.holdings.held.retain(|&xid, _| xid.0 >= table.received || table.open.contains_key(&xid));
         }
         if self.scope == FeedScope::All {
-            self.round.extend(table.open.values().filter(|spool| !spool.is_copy()).cloned());
+            self.round = take(&mut self.next_round);
+            self.round.extend(table.grown_since(&mut self.appends_seen));
         }
         self.next_turn(&table)?.map_or_else(|| self.next_of_copies(&table), |found| Ok(Some(found)))
     }
 
-    fn next_of_copies(&self, table: &SpoolTable) -> Result<Option<Found>, Broken> {
-        let is_due =
-            |spool: &&Arc<Spool>| spool.is_copy() && (self.scope == FeedScope::All || spool.commit().is_some());
-        let mut copies = table.unfinished(self.holdings.whole).filter(is_due);
-        copies.find_map(|spool| self.find(spool, u64::MAX).transpose()).transpose()
+    fn next_of_copies(&mut self, table: &SpoolTable) -> Result<Option<Found>, Broken> {
+        for committed in table.committed_after(self.holdings.whole).filter(|it| it.spool.is_copy()) {
+            if let Some(found) = self.find(&committed.spool, u64::MAX)? {
+                return Ok(Some(found));
+            }
+        }
+        while let Some(xid) = self.copies.first() {
+            if let Some(spool) = table.open.get(xid)
+                && let Some(found) = self.find(spool, u64::MAX)?
+            {
+                return Ok(Some(found));
+            }
+            self.copies.pop_first();
+        }
+        Ok(None)
     }
 
     /// A chunk that is more urgent than the last of those that the reader has begun, which are of these spools.
@@ -149,10 +170,12 @@ impl Feed {
     }
 
     fn next_turn(&mut self, table: &SpoolTable) -> Result<Option<Found>, Broken> {
-        while let Some(spool) = self.round.pop_front() {
-            if table.open.contains_key(&spool.xid())
-                && let Some(found) = self.find(&spool, u64::MAX)?
-            {
+        while let Some(xid) = self.round.pop_first() {
+            let Some(spool) = table.open.get(&xid) else { continue };
+            if spool.is_copy() {
+                self.copies.insert(xid);
+            } else if let Some(found) = self.find(spool, u64::MAX)? {
+                self.next_round.insert(xid);
                 return Ok(Some(found));
             }
         }

@@ -27,6 +27,9 @@ const MEMORY_SHARE: u64 = 16;
 /// or this much. Only a simulation's budget is small enough for that.
 const MEMORY_BYTES_MIN: u64 = 4_000_000;
 
+/// A feed that has missed more appends looks at every open spool.
+const APPENDS_KEPT: usize = 4096;
+
 /// What finished spools may take. Twice as much is allowed for a reader that is behind.
 pub(crate) fn memory_cap(node_memory_bytes: u64) -> u64 {
     (node_memory_bytes / MEMORY_SHARE).max(MEMORY_BYTES_MIN)
@@ -41,6 +44,9 @@ pub(crate) struct SpoolTable {
     pub committed: VecDeque<Committed>,
     /// Aborted or dropped, and waiting for a checkpoint that no longer lists them.
     pub discarded: Vec<Arc<Spool>>,
+    /// How many appends there have been, and whose spools had the latest.
+    appends: u64,
+    appended: VecDeque<Xid>,
     /// See [`SpoolTable::spooled`].
     spooled: Completeness,
     /// See [`SpoolTable::synced`].
@@ -102,7 +108,33 @@ pub(crate) struct Needs {
 impl SpoolTable {
     pub fn new(received: Lsn, floor: Lsn) -> SpoolTable {
         let (open, committed, discarded, spooled, synced) = Default::default();
-        SpoolTable { received, floor, open, committed, discarded, spooled, synced }
+        SpoolTable {
+            received,
+            floor,
+            open,
+            committed,
+            discarded,
+            appends: 0,
+            appended: VecDeque::new(),
+            spooled,
+            synced,
+        }
+    }
+
+    /// Call this after each append to a spool.
+    pub fn note_append(&mut self, xid: Xid) {
+        self.appends += 1;
+        self.appended.push_back(xid);
+        self.appended.drain(..self.appended.len().saturating_sub(APPENDS_KEPT));
+    }
+
+    /// The transactions whose spools may have grown since the last call with this `seen`, which begins as `None`.
+    pub fn grown_since(&self, seen: &mut Option<u64>) -> Vec<Xid> {
+        let missed = seen.replace(self.appends).map(|seen| (self.appends - seen) as usize);
+        match missed.filter(|&missed| missed <= self.appended.len()) {
+            Some(missed) => self.appended.iter().rev().take(missed).copied().collect(),
+            None => self.open.keys().copied().collect(),
+        }
     }
 
     /// The transaction's spool, which is made if it is new. `None` if it has ended and is gone.

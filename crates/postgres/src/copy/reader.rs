@@ -176,8 +176,13 @@ impl<'a> Reader<'a> {
         (self.is_in_transaction, self.lookout, self.wide_turn) = (false, None, None);
         self.work.end_transaction(&mut self.sql).await?;
         let Some(session) = self.work.site.session else { return Ok(None) };
-        let landmark = landmark::leave(&mut self.sql).await?;
-        let mark = Mark { landmark, inserted: replay::beyond_all_shown(&mut self.sql, &self.work.site.source).await? };
+        let mut landmark = landmark::leave(&mut self.sql).await?;
+        let inserted = replay::beyond_all_shown(&mut self.sql, &self.work.site.source).await?;
+        // A standby's landmark is its place of replay, which may still be before a commit that these rows have.
+        if landmark.fates.is_empty() {
+            landmark.lsn = landmark.lsn.max(inserted);
+        }
+        let mark = Mark { landmark, inserted };
         // We may have connected again since some rows were read. A crash in between need not change
         // the server's start time, but no process outlasts it.
         match self.sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM pg_stat_get_activity({session})))")).await? {

@@ -94,7 +94,8 @@ impl Stream {
             return Ok(());
         }
         debug!(%xid, "cutting a spool at a savepoint that has been rolled back, to make room");
-        self.append_to_spool(|| spool.append_records(std::slice::from_ref(located))).or_else(Fault::unless_full_disk)
+        self.append_to_spool(&spool, || spool.append_records(std::slice::from_ref(located)))
+            .or_else(Fault::unless_full_disk)
     }
 
     pub fn has_open_spools(&self) -> bool {

@@ -185,6 +185,26 @@ mod tests {
     }
 
     #[test]
+    fn a_feed_looks_only_at_spools_that_have_grown_and_misses_none() {
+        World::run(1, async |world| {
+            let (env, start) = (world.machine("decoder").env(), RecoveryPoint::at(Lsn::FIRST));
+            let options =
+                StreamOptions { retain_bytes: Some(0), memory_bytes: 0, log: LogOptions { segment_bytes: 1 << 20 } };
+            let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &start).unwrap();
+            let (mut feed, mut seen) = (Feed::new(&stream, (&start).into(), FeedScope::All), None);
+            let mut fed = || Vec::from_iter(std::iter::from_fn(|| Some(feed.next_chunk().unwrap()?.spool.xid())));
+            let jobs = Vec::from_iter((0..30).map(|at| Xid(Lsn::FIRST + at)));
+            jobs.iter().for_each(|&job| _ = add_chunk(&stream, job, 10, 100));
+            assert_eq!((fed(), stream.spool_table().grown_since(&mut seen)), (jobs.clone(), jobs.clone()));
+            add_chunk(&stream, jobs[7], 20, 100);
+            assert_eq!((fed(), stream.spool_table().grown_since(&mut seen)), (vec![jobs[7]], vec![jobs[7]]));
+            add_chunk(&stream, jobs[9], 20, 100);
+            (0..10_000).for_each(|_| stream.spool_table().note_append(jobs[0]));
+            assert_eq!(fed(), [jobs[9]]);
+        });
+    }
+
+    #[test]
     fn a_chunk_that_is_aborted_while_it_is_under_way_ends_in_a_frame_that_adds_nothing() {
         World::run(1, async |world| {
             let (env, start, xid) = (world.machine("decoder").env(), RecoveryPoint::at(Lsn::FIRST), Xid(Lsn::FIRST));

@@ -29,7 +29,9 @@ impl Pursuit {
         let gap_bytes = live.0.saturating_sub(backlog.0);
         *self = match *self {
             Pursuit::Finishing => return true,
-            Pursuit::Measuring { live: from, gap_bytes: was } if live < from + was.max(recent_wal_bytes) => return false,
+            Pursuit::Measuring { live: from, gap_bytes: was } if live < from + was.max(recent_wal_bytes) => {
+                return false;
+            }
             Pursuit::Measuring { gap_bytes: was, .. }
                 if gap_bytes > was / 4 * 3 && gap_bytes <= GAP_FACTOR_MAX * recent_wal_bytes =>
             {
