@@ -50,6 +50,8 @@ The restart counts from the signal. In the second run, 3 s passed before the new
 
 - A slot can still be lost while the second cursor reads. That cursor leaves no bookmarks, so each fault undoes its work. 150 jobs wrote about 25 MB of WAL a second under a cap of 400 MB, with a fault every four seconds,
   and a quick build that got a fifth of a core or less. Both runs lost the slot. All rows were right, and the replica caught up 8 and 18 s after the load.
+- For the same reason, a resumed job whose one bookmark a rollback voids has none until the two cursors are one. On separate machines, 16 of 301 jobs were without one 9 s after a takeover, and this is the likely cause.
+  A further fault just then would cost a copy of their tables.
 - A replica keeps an estimate in memory for each table of each open job.
 - The stagers' backlog goes through the jobs that have chunks waiting, for each batch.
 - Behind a standby, a copy's landmark could lie before a commit that the copy had seen in the midst of its replay. With `pgoutput`, a restart just then might have applied that commit again.

@@ -194,11 +194,11 @@ mod tests {
             let (mut feed, mut seen) = (Feed::new(&stream, (&start).into(), FeedScope::All), None);
             let mut fed = || Vec::from_iter(std::iter::from_fn(|| Some(feed.next_chunk().unwrap()?.spool.xid())));
             let jobs = Vec::from_iter((0..30).map(|at| Xid(Lsn::FIRST + at)));
-            jobs.iter().for_each(|&job| _ = add_chunk(&stream, job, 10, 100));
+            jobs.iter().for_each(|&job| _ = add_chunk(&stream, job, 100, 100));
             assert_eq!((fed(), stream.spool_table().grown_since(&mut seen)), (jobs.clone(), jobs.clone()));
-            add_chunk(&stream, jobs[7], 20, 100);
+            add_chunk(&stream, jobs[7], 1000, 100);
             assert_eq!((fed(), stream.spool_table().grown_since(&mut seen)), (vec![jobs[7]], vec![jobs[7]]));
-            add_chunk(&stream, jobs[9], 20, 100);
+            add_chunk(&stream, jobs[9], 1000, 100);
             (0..10_000).for_each(|_| stream.spool_table().note_append(jobs[0]));
             assert_eq!(fed(), [jobs[9]]);
         });
