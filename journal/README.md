@@ -93,6 +93,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [571](571-reads-among-a-jobs-segments.md) Reads among a job's segments
 - [572](572-a-backlog-is-sealed.md) Sealing a backlog of small commits
 - [830](830-reads-amid-a-fold.md) Reads amid a fold
+- [831](831-the-appliers-right-of-way.md) The applier's right of way
+- [832](832-more-workers-for-a-backlog.md) More workers for a backlog
 
 ## Indexes
 
@@ -321,6 +323,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
 - [821](821-whole-transactions-for-a-starving-table.md) Whole transactions for a table that starves
 - [840](840-one-sync-for-a-commit.md) One sync for a commit
+- [841](841-what-a-commit-costs-the-nodes.md) What a commit costs the nodes, and what limits a drain
 
 ## Security
 
