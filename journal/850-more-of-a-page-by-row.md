@@ -24,7 +24,12 @@ Only those in bold were built. The others have no numbers.
 
 An aggregate over a sliding frame begins again for each row. That gives PostgreSQL's digits for floats and numerics alike, and the run's budget bounds it.
 
-Still reports: `RANGE` with an offset, `INTERSECT ALL`, `EXCEPT ALL`, the aggregates of two variables, and any read of a sequence. That still waits for the decoder's next reading.
+A `RANGE` frame sorts by the same integer as a report's does. A first version added the offset to the key, and so answered around month ends and missing hours, where a report refuses.
+Such a query would have worked only while its rows were few. `(a, b) IN (SELECT …)` is an `EXISTS`, where only its truth matters. `random()` is taken where each row of the answer draws once.
+
+Still reports, at 19 to 53 times a standby's time for ten rows: `FULL JOIN`, `INTERSECT ALL`, `EXCEPT ALL`, the aggregates of two variables, and `random()` in a condition or a subquery.
+Of the 3 ms that the shortest such report takes, binding is 11%, DataFusion's optimiser 16% and its physical planner 24%. No one function has over 6%.
+A read of a sequence is a report too, and waits for the decoder's next reading.
 
 ## Figures
 

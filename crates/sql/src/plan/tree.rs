@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use freshet_types::{Table, Type};
 use freshet_value::compare::Comparison;
+use sqlparser::ast::WindowFrameUnits;
 
 use super::order::SortKey;
 use super::walk::each_part;
@@ -219,13 +220,13 @@ pub struct Over {
     /// In the form in which they are compared.
     pub partition: Vec<Expr>,
     pub order: Vec<SortKey>,
-    /// Whether the bounds count rows, and not groups of peers.
-    pub counts_rows: bool,
-    /// The frame's first and last row or group, from the current one. `None` is that end of the partition.
+    /// What the bounds count. RANGE is only for a frame that has an offset, and its one sort key is then an integer.
+    pub units: WindowFrameUnits,
+    /// The frame's first and last row, group or key, from the current one. `None` is that end of the partition.
     pub bounds: [Option<Distance>; 2],
 }
 
-/// So many rows or groups before the current one, or after it. The count is the same for all rows.
+/// So many units before the current one, or after it. The count is the same for all rows.
 #[derive(Clone)]
 pub struct Distance {
     pub count: Expr,

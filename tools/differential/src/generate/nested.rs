@@ -7,7 +7,7 @@ use crate::tables::Table;
 
 /// Each stands for some of the rows of the table `{t}`, whose columns are `{all}` and whose key is
 /// `{key}`. `{if}` is a condition on those, as the columns of `{a}`.
-const DISGUISES: [&str; 22] = [
+const DISGUISES: [&str; 23] = [
     "(SELECT * FROM (SELECT {all}, «row_number()|rank()|dense_rank()|count(*)» OVER (PARTITION BY id % 3 ORDER BY id «ASC|DESC») AS n FROM {t} WHERE id < «9..30») w WHERE n <> 2)",
     "(SELECT * FROM (SELECT {all}, «rank()|dense_rank()|count(*)» OVER (ORDER BY id / 2) AS n FROM {t} WHERE id > 0) w WHERE n % 3 > 0)",
     "(WITH RECURSIVE r (n) AS (SELECT «0..3» UNION«| ALL» SELECT id + 1 FROM r JOIN {t} ON id = n AND id < 9) SELECT {all} FROM r JOIN {t} ON id = n)",
@@ -29,6 +29,7 @@ const DISGUISES: [&str; 22] = [
     "(SELECT {a}.* FROM {t} {a} LEFT JOIN ({t} p JOIN {t} q ON q.id = p.id + 1 AND q.id % 3 > 0) ON p.id = {a}.id WHERE q.id IS «|NOT |NOT »NULL)",
     "(SELECT {all} FROM {t} WHERE id IN (SELECT id / 2 FROM {t} {a} WHERE id < «9..30» AND {if}))",
     "(SELECT {all} FROM {t} WHERE id IN (SELECT id / 2 FROM {t} WHERE id < «3..9» UNION«| ALL» SELECT «1..9»))",
+    "(SELECT {all} FROM {t} WHERE (id, nullif(id % 3, «1..5»)) IN (SELECT id «/ 2|+ 3|* 1.0», id % «3|3|6» FROM {t} {a} WHERE id < «9..30» AND {if}«| ORDER BY id LIMIT 9»))",
     "(SELECT {all} FROM {t} o WHERE EXISTS (SELECT FROM {t} {a} WHERE id < «9..30» AND id / 2 = o.id AND {if}«| LIMIT 1»))",
 ];
 

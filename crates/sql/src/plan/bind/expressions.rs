@@ -12,12 +12,15 @@ use sqlparser::ast::{self, SelectItem};
 use super::draws::is_draw;
 use super::{Block, QueryBinder};
 use crate::namespace::PG_CATALOG;
+use crate::plan::output::Item;
 use crate::plan::reads::{Meaning, TableRead};
-use crate::plan::tree::{Condition, Slot, Subquery, Usage};
+use crate::plan::tree::{Admits, Condition, Slot, Source, Subquery, Usage};
 use crate::plan::walk::{conjuncts, each_part, renumber_sets};
 use crate::plan::{refuse, simplified_exists};
 use crate::routines::{Caller, RoutineUse};
-use crate::scalar::{Asked, Binder, Expr, Purpose, SetSource, Typed, comparison_type, name_in_schema};
+use crate::scalar::{
+    Asked, Binder, Expr, Purpose, SetSource, Typed, comparison_type, name_in_schema, row_fields, unparenthesized,
+};
 
 /// How deep a subquery or an aggregate may lie. Binding recurses, and the scalar binder counts
 /// only the nodes of one expression.
@@ -135,7 +138,16 @@ impl<'a> QueryBinder<'a> {
     /// Binds a clause such as WHERE, and splits it at its ANDs.
     pub(super) fn conditions(&mut self, clause: Option<&ast::Expr>) -> SqlResult<Vec<Condition>> {
         let Some(clause) = clause else { return Ok(Vec::new()) };
-        let whole = self.boolean(clause)?;
+        let (mut parts, outer) = (vec![clause], take(&mut self.conjuncts));
+        while let Some(part) = parts.pop() {
+            match unparenthesized(part) {
+                ast::Expr::BinaryOp { left, op: ast::BinaryOperator::And, right } => parts.extend([&**left, &**right]),
+                part => self.conjuncts.push(std::ptr::from_ref(part).addr()),
+            }
+        }
+        let whole = self.boolean(clause);
+        self.conjuncts = outer;
+        let whole = whole?;
         Ok(conjuncts(&whole).into_iter().map(|expr| self.condition(expr.clone())).collect())
     }
 
@@ -185,6 +197,12 @@ impl<'a> QueryBinder<'a> {
                 refuse(&[(may_guard && block.query.gathers(), "a call beside groups in an EXISTS here")])?;
                 Ok(Some(truth(binder.add_subquery(block, Usage::Exists), *negated)))
             }),
+            InSubquery { expr, subquery, negated: false }
+                if let Some(row) = row_fields(expr)
+                    && self.conjuncts.contains(&std::ptr::from_ref(node).addr()) =>
+            {
+                self.deeper(depth, |binder| Ok(Some(truth(binder.row_in_subquery(&row, subquery)?, false))))
+            }
             InSubquery { expr, subquery, negated } => {
                 self.deeper(depth, |binder| Ok(Some(truth(binder.in_subquery(expr, subquery)?, *negated))))
             }
@@ -217,6 +235,22 @@ impl<'a> QueryBinder<'a> {
         refuse(&[(member.collation == Derivation::Name, "IN of names here")])?;
         let test = self.equality(value, member)?;
         Ok(self.add_subquery(block, Usage::Any { member: slot, test }))
+    }
+
+    /// `(a, b) IN (SELECT …)` as an EXISTS, which is false where that would be NULL. So it must be one of a clause's conjuncts.
+    fn row_in_subquery(&mut self, row: &[&ast::Expr], query: &ast::Query) -> SqlResult<Expr> {
+        let (reads, Block { query, items }) = (self.reads.len(), self.settled_query(query)?);
+        refuse(&[(items.len() != row.len(), "a row and a subquery of different widths")])?;
+        refuse(&[(items.iter().any(|it| it.value.collation == Derivation::Name), "IN of names here")])?;
+        let mut block = self.all_of(Source::Queries { arms: vec![query], admits: Admits::Any }, items)?;
+        self.slots[block.query.tables[0].slots.clone()].fill(Slot::Column { is_used: true });
+        for (value, Item { value: member, .. }) in row.iter().zip(take(&mut block.items)) {
+            let value = self.expr(value)?;
+            refuse(&[(!self.needs([&value.expr]).subqueries.is_empty(), "a subquery in this row here")])?;
+            block.query.filter.push(self.equality(value, member)?);
+        }
+        refuse(&[(self.calls_since(reads).next().is_some(), "a call in this IN here")])?;
+        Ok(self.add_subquery(block, Usage::Exists))
     }
 
     /// The condition `left = right`.

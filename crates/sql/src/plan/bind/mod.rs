@@ -67,6 +67,8 @@ struct QueryBinder<'a> {
     within: Option<Arc<ViewQuery>>,
     /// The queries that are being bound, innermost last.
     levels: Vec<Level>,
+    /// The addresses of the conditions that the innermost WHERE, ON or HAVING joins by AND. Only their truth matters.
+    conjuncts: Vec<usize>,
     /// How many nodes of other expressions enclose the one that is being bound.
     depth: usize,
     /// Whether it has a volatile call other than a [draw](draws), and how many draws it has.
@@ -132,6 +134,7 @@ pub fn bind(
         common_tables: Vec::new(),
         within: context.frame.origin.within().cloned(),
         levels: Vec::new(),
+        conjuncts: Vec::new(),
         depth: 0,
         is_volatile: false,
         draws: 0,

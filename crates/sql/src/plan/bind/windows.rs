@@ -1,4 +1,4 @@
-//! Window functions. A frame of RANGE with an offset is left to reports.
+//! Window functions.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -6,6 +6,8 @@ use std::mem::{replace, take};
 
 use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
+use freshet_value::interval::negate;
+use freshet_value::numeric::NUMERIC;
 use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowType};
 
@@ -16,7 +18,7 @@ use crate::plan::order::SortKey;
 use crate::plan::refuse;
 use crate::plan::tree::{Distance, Over, Ranking, Slot, Window, WindowFunction};
 use crate::plan::walk::is_same;
-use crate::scalar::{Expr, Purpose, Typed, check_overloads, identifier, name_in_schema};
+use crate::scalar::{Expr, Purpose, Typed, check_overloads, frame_distance, frame_place, identifier, name_in_schema};
 
 impl QueryBinder<'_> {
     /// Binds a call that has an OVER.
@@ -45,24 +47,78 @@ impl QueryBinder<'_> {
         self.level().used_windows.extend(used.cloned());
         let key = |key| self.expr(key).and_then(|value| self.key(value, Purpose::Equality));
         let partition = spec.partition_by.iter().map(key).collect::<SqlResult<_>>()?;
-        let key = |key: &ast::OrderByExpr| {
-            let value = self.expr(&key.expr)?;
-            self.convert(|scalar| SortKey::new(key, value, scalar))
-        };
-        let order: Vec<_> = spec.order_by.iter().map(key).collect::<SqlResult<_>>()?;
+        let mut keys: Vec<_> = spec.order_by.iter().map(|key| self.expr(&key.expr)).collect::<SqlResult<_>>()?;
         let (units, start_bound) = (WindowFrameUnits::Range, WindowFrameBound::Preceding(None));
         let frame = spec.window_frame.unwrap_or(ast::WindowFrame { units, start_bound, end_bound: None });
-        refuse(&[(frame.units == WindowFrameUnits::Groups && order.is_empty(), "GROUPS with no order")])?;
+        refuse(&[(frame.units == WindowFrameUnits::Groups && keys.is_empty(), "GROUPS with no order")])?;
+        let is_descending = spec.order_by.first().is_some_and(|key| key.options.sort == Some(ast::OrderBySort::Desc));
+        let (mut units, mut steps) = (frame.units, Vec::new());
         let [start, end] = frame_bounds(&frame)?.map(|bound| match bound {
             WindowFrameBound::Preceding(None) | WindowFrameBound::Following(None) => Ok(None),
             WindowFrameBound::CurrentRow => Ok(Some(Distance { count: Expr::Constant(Value::Int(0)), is_back: false })),
             WindowFrameBound::Preceding(Some(count)) | WindowFrameBound::Following(Some(count)) => {
-                refuse(&[(frame.units == WindowFrameUnits::Range, "RANGE with an offset here")])?;
                 let is_back = matches!(bound, WindowFrameBound::Preceding(_));
-                self.count(count, Type::Int8).map(|count| Some(Distance { count, is_back }))
+                if units != WindowFrameUnits::Range {
+                    return self.count(count, Type::Int8).map(|count| Some(Distance { count, is_back }));
+                }
+                let (offset, distance) = self.range_offset(count, &keys)?;
+                steps.push((offset, is_back != is_descending));
+                Ok(Some(Distance { count: Expr::Constant(Value::Int(distance)), is_back }))
             }
         });
-        Ok(Over { partition, order, counts_rows: frame.units == WindowFrameUnits::Rows, bounds: [start?, end?] })
+        let bounds = [start?, end?];
+        if let (Some(first), Some(last)) = (steps.first(), steps.last()) {
+            keys[0] = self.place_in_frame(keys[0].clone(), [first, last])?;
+        } else if units == WindowFrameUnits::Range {
+            units = WindowFrameUnits::Groups;
+        }
+        let sort_key = |(key, value)| self.convert(|scalar| SortKey::new(key, value, scalar));
+        let order = spec.order_by.iter().zip(keys).map(sort_key).collect::<SqlResult<_>>()?;
+        Ok(Over { partition, order, units, bounds })
+    }
+
+    /// The constant offset of a RANGE frame that has these sort keys, and how far it moves a [place](Self::place_in_frame).
+    fn range_offset(&mut self, offset: &ast::Expr, keys: &[Typed]) -> SqlResult<(Value, i64)> {
+        use Type::*;
+        let (offset, refusal) = (self.expr(offset)?, || SqlError::unsupported("RANGE with this offset here"));
+        let [key] = keys else { return Err(refusal()) };
+        let ty = match (key.ty, offset.ty) {
+            (Some(Int2 | Int4 | Int8), Some(Int2 | Int4 | Int8)) => Int8,
+            (Some(Numeric(_)), Some(Int2 | Int4 | Int8 | Numeric(_))) => NUMERIC,
+            (Some(Date | Timestamp | TimestampTz), None | Some(Interval)) => Interval,
+            _ => return Err(refusal()),
+        };
+        let Expr::Constant(offset) = self.convert(|scalar| scalar.coerce(offset, ty, Coercion::Implicit))? else {
+            return Err(refusal());
+        };
+        let distance = match offset {
+            Value::Int(offset) => Some(offset),
+            Value::Numeric(_) => Some(frame_place(&offset)?),
+            Value::Interval(offset) if offset.is_finite() && offset.span() >= 0 => {
+                frame_distance(offset).try_into().ok()
+            }
+            _ => None,
+        };
+        Ok((offset, distance.ok_or_else(refusal)?))
+    }
+
+    /// The key of a RANGE frame as an integer, as a report has it. Each step is an offset, and whether it is subtracted.
+    fn place_in_frame(&mut self, key: Typed, steps: [&(Value, bool); 2]) -> SqlResult<Typed> {
+        let mut arguments = vec![match key.ty {
+            Some(Type::Int2 | Type::Int4 | Type::Int8) => return Ok(key),
+            Some(Type::Date) => Typed::new(
+                self.convert(|scalar| scalar.coerce(key, Type::Timestamp, Coercion::Implicit))?,
+                Type::Timestamp,
+            ),
+            _ => key,
+        }];
+        for step in steps {
+            if let (Value::Interval(offset), is_subtracted) = *step {
+                let step = if is_subtracted { negate(offset)? } else { offset };
+                arguments.push(Typed::new(Expr::Constant(Value::Interval(step)), Type::Interval));
+            }
+        }
+        self.call("place in frame", arguments)
     }
 
     /// One that is no aggregate, and a value that has its result's type.

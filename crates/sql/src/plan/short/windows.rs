@@ -3,16 +3,19 @@
 //! An aggregate goes on from the last row's frame if the next only adds rows to that. Otherwise it begins again, which
 //! gives PostgreSQL's digits for any type, and costs the frame's length. The run's budget bounds that.
 
+use std::cmp::Ordering;
 use std::iter::once;
 use std::ops::Range;
 
 use freshet_types::row::Field;
 use freshet_types::{SqlResult, Value};
+use sqlparser::ast::WindowFrameUnits;
 
 use super::budget::too_long;
 use super::groups::{Input, State};
 use super::key::{Fields, Key};
 use super::run::{Nest, Run, Visit, compare_rows};
+use crate::plan::order::SortKey;
 use crate::plan::tree::{Aggregate, Distance, Ranking, Window, WindowFunction};
 use crate::scalar::Expr;
 
@@ -100,7 +103,7 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Fails for a count that is NULL or too small. The report that follows then has PostgreSQL's error.
+    /// Fails for a count that is NULL or too small, and for a frame that starts after its end. A report then has the error.
     fn counts(&self, window: &Window) -> SqlResult<Counts> {
         let at_least = |least: i64, count: &Expr| match count.value(&self.scope())? {
             Value::Int(count) if count >= least => Ok(count),
@@ -115,7 +118,10 @@ impl<'a> Run<'a> {
             WindowFunction::Shifted { by, .. } => signed(i32::MIN.into(), by)?,
             WindowFunction::Ranking(_) | WindowFunction::Last(_) | WindowFunction::Aggregate(_) => 0,
         };
-        Ok(Counts { bounds: [start?, end?], argument })
+        match [start?, end?] {
+            [Some(start), Some(end)] if start > end => Err(too_long()),
+            bounds => Ok(Counts { bounds, argument }),
+        }
     }
 
     fn place_in(&mut self, window: &'a Window) -> SqlResult<Place<'a>> {
@@ -143,11 +149,13 @@ impl<'a> Run<'a> {
         let edges = Vec::from_iter(once(0).chain((1..rows).filter(differs)).chain(once(rows)));
         for (group, peers) in edges.windows(2).map(|pair| pair[0]..pair[1]).enumerate() {
             for row in peers.clone() {
-                let frame = if window.over.counts_rows {
-                    within(counts.bounds, row, rows)
-                } else {
-                    let groups = within(counts.bounds, group, edges.len() - 1);
-                    edges[groups.start]..edges[groups.end]
+                let frame = match window.over.units {
+                    WindowFrameUnits::Rows => within(counts.bounds, row, rows),
+                    WindowFrameUnits::Groups => {
+                        let groups = within(counts.bounds, group, edges.len() - 1);
+                        edges[groups.start]..edges[groups.end]
+                    }
+                    WindowFrameUnits::Range => within_range(counts.bounds, &window.over.order[0], row, places)?,
                 };
                 let position = Position { row, group, peers: peers.clone(), frame };
                 places[row].result = match &window.function {
@@ -187,6 +195,25 @@ fn within([start, end]: [Option<i64>; 2], current: usize, count: usize) -> Range
     let moved = |from: usize, by: i64| from.saturating_add_signed(by as isize).min(count);
     let start = start.map_or(0, |by| moved(current, by));
     start..end.map_or(count, |by| moved(current + 1, by)).max(start)
+}
+
+/// The rows whose integer `key` lies within `bounds` of the `current` one's. Around a NULL there are only the NULLs.
+fn within_range(
+    [start, end]: [Option<i64>; 2],
+    key: &SortKey,
+    current: usize,
+    places: &[&mut Place<'_>],
+) -> SqlResult<Range<usize>> {
+    let count_rows = |by: i64, is_counted: fn(Ordering) -> bool| {
+        let limit = match places[current].keys[0] {
+            Field::Int(own) if key.descending => Field::Int(own.checked_sub(by).ok_or_else(too_long)?),
+            Field::Int(own) => Field::Int(own.checked_add(by).ok_or_else(too_long)?),
+            null => null,
+        };
+        SqlResult::Ok(places.partition_point(|place| is_counted(key.compare(place.keys[0], limit))))
+    };
+    let start = start.map_or(Ok(0), |by| count_rows(by, Ordering::is_lt))?;
+    Ok(start..end.map_or(Ok(places.len()), |by| count_rows(by, Ordering::is_le))?.max(start))
 }
 
 /// The result of a function that is no aggregate, whose count is `argument`.

@@ -36,6 +36,8 @@ async fn shop(query_memory: &str) -> Shop {
 /// Each line of the part is a query. If a comment ends it, that is a piece of its plan.
 async fn check(shop: &Shop, heading: &str) {
     let (sessions, queries) = (shop.sessions().await, part(heading));
+    // A query that an index leaves few rows would otherwise be run by row.
+    sql(&sessions.replica, "SET enable_nestloop = off").await;
     sessions.assert_same(&queries).await;
     for (query, piece) in queries.lines().filter_map(|line| line.split_once(" -- ")) {
         // An index is made in the background, so a plan may gain its piece later.

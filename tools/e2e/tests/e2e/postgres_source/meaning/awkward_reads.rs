@@ -104,3 +104,39 @@ async fn a_random_value_is_drawn_once_for_each_row_whether_by_row_or_in_a_report
     assert!(answer(format!("SELECT gen_random_uuid() {rows} ORDER BY gen_random_uuid()"), false).await.is_sorted());
     assert_eq!(answer(format!("SELECT r = r FROM (SELECT random() AS r {rows}) drawn"), false).await, ["t"; 300]);
 }
+
+#[tokio::test]
+async fn frames_of_a_range_and_rows_that_are_in_a_subquery_are_run_by_row() {
+    let pair = Pair::start().await;
+    pair.change(PARCELS).await;
+    let framed = |over: &str| {
+        format!(
+            "SELECT id, count(*) OVER w, sum(id) OVER w FROM parcels WHERE depot = 1 AND id < 400 WINDOW w AS ({over}) ORDER BY 1"
+        )
+    };
+    let scanned = "SELECT id, day FROM scans WHERE gate = 1 AND id < 200";
+    for query in [
+        framed("ORDER BY day RANGE 6 PRECEDING"),
+        framed("ORDER BY day DESC NULLS LAST RANGE BETWEEN 6 PRECEDING AND 3 FOLLOWING"),
+        framed("ORDER BY day NULLS FIRST RANGE BETWEEN 3 FOLLOWING AND UNBOUNDED FOLLOWING"),
+        framed("ORDER BY day RANGE BETWEEN 9 PRECEDING AND 3 PRECEDING"),
+        framed("PARTITION BY id % 4 ORDER BY fee RANGE BETWEEN CURRENT ROW AND 4.5 FOLLOWING"),
+        framed("ORDER BY date '2024-01-20' + day RANGE BETWEEN '2 weeks' PRECEDING AND '3 days' PRECEDING"),
+        framed("ORDER BY to_timestamp(id * 3600) DESC RANGE interval '1 day' PRECEDING"),
+        format!("SELECT id FROM parcels WHERE depot = 1 AND (id, day) IN ({scanned}) ORDER BY 1"),
+        "SELECT id FROM parcels WHERE (depot, id) IN (SELECT gate, id FROM scans WHERE gate = 2 AND id < 50) ORDER BY 1".to_owned(),
+    ] {
+        pair.compare(&query).await;
+        assert!(pair.ends_by_row(&query).await, "{query}");
+    }
+    // A frame that ends on a missing day, and tests whose being NULL shows.
+    for query in [
+        format!("?{}", framed("ORDER BY timestamp '2024-03-25' + id * interval '1 hour' RANGE '1 mon' PRECEDING")),
+        format!("SELECT id, (id, day) IN ({scanned}) FROM parcels WHERE depot = 1 ORDER BY 1"),
+        format!("SELECT id FROM parcels WHERE depot = 1 AND NOT ((id, day) IN ({scanned})) ORDER BY 1"),
+        format!("SELECT id FROM parcels WHERE depot = 1 AND (id, day) NOT IN ({scanned}) ORDER BY 1"),
+        format!("SELECT id FROM parcels WHERE depot = 1 AND ((id, day) IN ({scanned})) IS NULL ORDER BY 1"),
+    ] {
+        pair.compare(&query).await;
+    }
+}
