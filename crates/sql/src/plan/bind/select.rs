@@ -7,6 +7,7 @@ use sqlparser::ast::{
 };
 
 use super::grouping_sets::has_sets;
+use super::windows::WINDOWS_MAX;
 use super::{Block, Level, QueryBinder};
 use crate::plan::order::{SortKey, named_output};
 use crate::plan::output::Item;
@@ -24,6 +25,7 @@ impl QueryBinder<'_> {
     /// Binds the clauses in the order of PostgreSQL's `transformSelectStmt`, which decides the
     /// type of a parameter that is used twice.
     pub(super) fn select(&mut self, clauses: &Clauses<'_>) -> SqlResult<Block> {
+        refuse(&[(clauses.windows.len() > WINDOWS_MAX, "so many windows here")])?;
         self.levels.push(Level { named_windows: clauses.windows.to_vec(), ..Level::default() });
         let reads = self.reads.len();
         self.tables(clauses.from)?;

@@ -20,11 +20,15 @@ use crate::plan::tree::{Distance, Over, Ranking, Slot, Window, WindowFunction};
 use crate::plan::walk::is_same;
 use crate::scalar::{Expr, Purpose, Typed, check_overloads, frame_distance, frame_place, identifier, name_in_schema};
 
+/// The most calls in one SELECT, and the most definitions. One that builds on another is looked up recursively.
+pub(super) const WINDOWS_MAX: usize = 48;
+
 impl QueryBinder<'_> {
     /// Binds a call that has an OVER.
     pub(super) fn window(&mut self, call: &ast::Function, over: &WindowType) -> SqlResult<Typed> {
         let level = self.level();
         refuse(&[(!level.takes_aggregates || replace(&mut level.bars_windows, true), "a window function here")])?;
+        refuse(&[(level.windows.len() >= WINDOWS_MAX, "so many windows here")])?;
         let typed_before = self.parameters.iter().flatten().count();
         let over = self.over(over)?;
         // PostgreSQL reads a window's definition last, and so does a report.
