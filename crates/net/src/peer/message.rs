@@ -144,8 +144,9 @@ pub enum Message {
         xid: Xid,
         frame: Frame,
     },
-    /// One more piece or chunk has been taken off the bulk lane.
-    Receipt,
+    /// One more piece or chunk has been taken off the bulk lane. With it comes the end of the follower's commit log,
+    /// unless that has no room for more.
+    Receipt(Option<Lsn>),
     /// From a decoder: how far it has room for more.
     Position(Lsn),
     /// The answer to [`Request::Position`].
@@ -204,7 +205,7 @@ impl Message {
             Message::Ping => "a ping",
             Message::Frame(_) => "a frame",
             Message::Chunk { .. } => "a chunk",
-            Message::Receipt => "a receipt",
+            Message::Receipt(_) => "a receipt",
             Message::Position(_) => "a position",
             Message::Manifest(_) => "a manifest",
             Message::Piece(_) => "a piece",

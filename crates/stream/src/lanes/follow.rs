@@ -240,14 +240,16 @@ pub fn continuing(held: Lsn, frame: Frame) -> Result<Frame, Broken> {
 async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer) -> Ended {
     let (mut pinged, mut satisfied, mut pieces) = (Instant::now(), Instant::now(), Joiner::default());
     let append = |xid, frame| stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame));
+    let mut takes_commits = false;
     let (mut aside, mut has_room, mut puts_aside, mut ask_at) = (Aside::new(stream), false, false, Instant::now());
     loop {
         let now = Instant::now();
         if now >= ask_at || !(has_room || puts_aside) {
-            has_room = consumer.has_room_for_chunks();
+            (has_room, takes_commits) = (consumer.has_room_for_chunks(), consumer.has_room_for_commits());
             puts_aside = !has_room && consumer.may_put_chunks_aside(aside.bytes());
             ask_at = now + (now.elapsed() * ASKING_DIVISOR).min(PING_INTERVAL);
         }
+        let receipt = || Message::Receipt(takes_commits.then(|| stream.received()));
         let reply = tokio::select! {
             biased;
             () = sleep_until(pinged + PING_INTERVAL) => {
@@ -268,14 +270,14 @@ async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer
                     pieces.on_piece(&piece)?;
                     consumer.on_piece();
                     satisfied = Instant::now();
-                    Message::Receipt
+                    receipt()
                 }
                 Message::Chunk { xid, frame } => {
                     let frame = pieces.on_chunk(frame);
                     stream.count(|totals| totals.received_bytes += frame.payload.len() as u64);
                     if puts_aside { aside.put(xid, &frame) } else { append(xid, frame) }?;
                     satisfied = Instant::now();
-                    Message::Receipt
+                    receipt()
                 }
                 // An upstream may have the newest commits, and still lack their rows.
                 Message::Ping => {

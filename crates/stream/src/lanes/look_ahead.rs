@@ -67,14 +67,14 @@ pub async fn look_for_cuts(stream: &Stream, address: &str) -> Result<(), Broken>
             Message::Interruption => pieces.on_interruption()?,
             Message::Piece(piece) => {
                 pieces.on_piece(&piece)?;
-                link.sender.send(&Message::Receipt).await?;
+                link.sender.send(&Message::Receipt(None)).await?;
             }
             Message::Chunk { frame, .. } => {
                 let frame = pieces.on_chunk(frame);
                 if frame.end > Lsn::ZERO {
                     frame.records().map_err(Fault::from)?.iter().try_for_each(|located| stream.cut_ahead(located))?;
                 }
-                link.sender.send(&Message::Receipt).await?;
+                link.sender.send(&Message::Receipt(None)).await?;
             }
             Message::Ping => link.sender.send(&Message::Ping).await?,
             other => return Err(Broken::unexpected(&other)),

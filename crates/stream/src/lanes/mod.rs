@@ -5,6 +5,7 @@
 mod aside;
 mod follow;
 mod look_ahead;
+mod overtaken;
 mod own_delay;
 mod pieces;
 mod progress;

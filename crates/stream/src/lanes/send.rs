@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until, timeout};
 
 use super::listen;
+use super::overtaken::CommitsUnderWay;
 use super::pieces::Splitter;
 use super::window::Window;
 use crate::{Feed, FeedScope, Passage, Stream};
@@ -129,6 +130,7 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &m
         let lane = stream.0.synced_spools.lock().begin_lane();
         let mut spools = stream.watch_spools();
         let (mut window, mut pinged) = (Window::new(), Instant::now());
+        let (released, mut commits) = (stream.watch_released(), CommitsUnderWay::default());
         loop {
             spools.mark_unchanged();
             loop {
@@ -139,6 +141,8 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &m
                     break;
                 };
                 let bytes = link.sender.queue(&message) as u64;
+                let end = *released.borrow();
+                commits.note_released(end, Instant::now());
                 window.on_sent(bytes, Instant::now());
                 link.sender.flush().await?;
                 stream.count(|totals| totals.sent_bytes += bytes);
@@ -146,7 +150,10 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &m
             tokio::select! {
                 biased;
                 message = link.receiver.receive(SILENCE_MAX) => match message? {
-                    Message::Receipt => window.on_receipt(Instant::now()),
+                    Message::Receipt(received) => {
+                        commits.awaited_since(received).inspect(|&since| window.give_way_to_commit(since));
+                        window.on_receipt(Instant::now());
+                    }
                     Message::Position(synced) => stream.0.synced_spools.lock().note(lane, synced),
                     _ => {}
                 },

@@ -4,6 +4,7 @@
 //! the commit lane in the queue of a link that both share. So we keep only enough in flight to fill
 //! the link. The window grows while receipts come back promptly, and shrinks while they show a queue
 //! that does not go away. A receipt is late only beyond the link's [own delay](super::own_delay).
+//! Whatever the receipts say, the window also shrinks while its pieces [overtake commits](super::overtaken).
 //!
 //! The exception is the rest of a transaction that has committed. No later commit can show before it, so it may as well
 //! go ahead of them: it goes beyond the window, for as long as the queue stays far from a link's time limits.
@@ -23,6 +24,9 @@ const PIECES_MAX: usize = 4096;
 const QUEUE_TARGET: Duration = Duration::from_millis(4);
 /// Receipts that are late for less than this are a hiccup, and not a queue.
 const STANDING_AFTER: Duration = Duration::from_millis(10);
+
+/// A piece may overtake a commit by the link's round trip and this, as when a packet is sent again.
+const OVERTAKING_MAX: Duration = Duration::from_millis(10);
 
 /// After a pause this long, the link may be thinner, or fuller of commits, than it was. The window then trusts it only
 /// for this many bytes a second, and doubles in each round trip until it is as large as before.
@@ -63,7 +67,7 @@ struct Piece {
 
 impl Window {
     pub fn new() -> Window {
-        Window { size: BYTES_MIN, ..Window::default() }
+        Window { size: BYTES_MIN, former_size: BYTES_MAX, ..Window::default() }
     }
 
     /// Comes before each piece.
@@ -105,6 +109,15 @@ impl Window {
         self.in_flight_bytes += bytes;
         let (among_bytes, is_urgent) = (self.in_flight_bytes, self.urgent_bytes.is_some());
         self.in_flight.push_back(Piece { bytes, sent: now, among_bytes, is_urgent });
+    }
+
+    /// Comes before a receipt which shows that the follower lacks a commit that was released by `since`.
+    pub fn give_way_to_commit(&mut self, since: Instant) {
+        let overtaken_from = since + self.prompt() + OVERTAKING_MAX;
+        if let Some(piece) = self.in_flight.front().filter(|piece| !piece.is_urgent && piece.sent > overtaken_from) {
+            self.size = self.size.min(self.in_flight_bytes).saturating_sub(piece.bytes / 4 * 3).max(BYTES_MIN);
+            (self.former_size, self.peak_size, self.probe) = (0, self.size, None);
+        }
     }
 
     pub fn on_receipt(&mut self, now: Instant) {

@@ -1,3 +1,6 @@
+use freshet_types::Lsn;
+
+use super::super::overtaken::CommitsUnderWay;
 use super::*;
 
 const fn ms(milliseconds: u64) -> Duration {
@@ -146,5 +149,60 @@ fn the_rows_of_a_commit_fill_the_link_from_the_start_whatever_its_delay() {
         window.set_urgent(true);
         let (used, queue) = saturate(window, |at| (25e6, ms(60) + delay(at)), ms(1500));
         assert!(used > 0.95 && queue < ms(900), "{name}: {used} {queue:?}");
+    }
+}
+
+#[test]
+fn a_new_window_doubles_until_the_link_is_full() {
+    let mut window = Window::new();
+    let mut now = Instant::now();
+    for _ in 0..8 {
+        while window.has_room() {
+            window.on_sent(window.piece_bytes() as u64, now);
+        }
+        now += ms(60);
+        (0..window.in_flight.len()).for_each(|_| window.on_receipt(now));
+    }
+    assert!(window.size > 20 * BYTES_MIN, "{}", window.size);
+}
+
+/// Commits take `share` of a link of 7.5 MB/s. While both lanes have more to send, each gets half. The follower is
+/// stopped for 40 ms in every 100. Returns the worst wait of a commit for the link, and how much of the rest was used.
+fn share_with_commits(share: f64) -> (Duration, f64) {
+    const BYTES_EACH_MILLISECOND: u64 = 7500;
+    const MILLISECONDS: u64 = 60_000;
+    let (start, written_each) = (Instant::now(), (BYTES_EACH_MILLISECOND as f64 * share) as u64);
+    let (mut window, mut commits) = (Window::new(), CommitsUnderWay::default());
+    // Where each piece in flight ends among the bulk lane's bytes.
+    let (mut ends, mut bulk_sent, mut bulk_carried) = (VecDeque::new(), 0, 0);
+    let (mut released, mut received, mut worst) = (0, 0, 0);
+    for millisecond in 0..MILLISECONDS {
+        let now = start + ms(millisecond);
+        released += written_each;
+        while window.has_room() {
+            let bytes = window.piece_bytes() as u64;
+            commits.note_released(Lsn(released), now);
+            window.on_sent(bytes, now);
+            bulk_sent += bytes;
+            ends.push_back(bulk_sent);
+        }
+        let (of_commits, of_bulk) = (released - received, bulk_sent - bulk_carried);
+        let for_commits = of_commits.min(BYTES_EACH_MILLISECOND - of_bulk.min(BYTES_EACH_MILLISECOND / 2));
+        received += for_commits;
+        bulk_carried += of_bulk.min(BYTES_EACH_MILLISECOND - for_commits);
+        worst = worst.max((released - received) / written_each);
+        while millisecond % 100 >= 40 && ends.pop_front_if(|end| *end <= bulk_carried).is_some() {
+            commits.awaited_since(Some(Lsn(received))).inspect(|&since| window.give_way_to_commit(since));
+            window.on_receipt(now + ms(1));
+        }
+    }
+    (ms(worst), bulk_carried as f64 / (MILLISECONDS * (BYTES_EACH_MILLISECOND - written_each)) as f64)
+}
+
+#[test]
+fn commits_that_need_over_half_of_a_link_get_it() {
+    for share in [0.3, 0.6] {
+        let (worst, used) = share_with_commits(share);
+        assert!(worst < ms(150) && used > 0.9, "{share}: {worst:?} {used}");
     }
 }
