@@ -32,7 +32,7 @@ In the window's tests, which simulate one link for a minute. Twelve patterns of 
 | 500 MB/s that falls to 5 | 100% | 8 ms |
 
 On real processes, behind a proxy of 25 MB/s with 60 ms and up to 30 more, a job of 40 MB showed 1.9 s after its commit, in one run. A plain connection took 1.6 s, and `d86555c7` 66 s.
-Small commits' p99 on a real thin link was not measured again.
+A real thin link was [measured later](813-the-window-on-real-links.md).
 
 ## What went wrong on the way
 

@@ -28,3 +28,17 @@ Signs that went on regardless would keep the slot for a decoder whose thread is 
 or Linux says that it is runnable, or has woken since the last look. Such a decoder is replaced up to 0.3 s later than before. A paused or cut-off one is replaced as soon, and sooner with a large catalog.
 
 An endless loop cannot be told from a long step. It is given ten minutes.
+
+A partner used to end a claim only if it had missed that decoder's frames too. One that was cut off from the source alone, or whose last frame was stored late, [waited for the server's 3 s](bugs/takeover-waits-for-the-servers-timeout.md).
+The source's word is enough, since the hold has ended by then.
+
+## Measured
+
+Two rounds on a quick build, with a load of 150 to 190 on 32 cores, before that last change. An open job ran beside 1,500 commits a second, and three of four replicas were 60 to 75 ms away.
+
+| Fault | Worst lag |
+|---|--:|
+| The active decoder is stopped | 1.8 and 2.0 s |
+| Only its session's thread is stopped | 2.1 and 3.7 s |
+| A lead is stopped, for its followers | 0.5 and 0.6 s |
+| A region is cut off for 12 s, from the end of that | 0.7 and 0.6 s |

@@ -115,8 +115,8 @@ pub struct Seen {
     session_host: parking_lot::Mutex<Option<String>>,
     /// The starts of a primary and of a standby that has caught up with it since. A restore takes a new start.
     followed_starts: parking_lot::Mutex<Option<(String, String)>>,
-    /// We have a partner, and it did not answer when the present session began.
-    is_partner_silent: AtomicBool,
+    /// We have a partner, which was silent or unsure of the slot when the present session began.
+    is_partner_unfit: AtomicBool,
     /// Another decoder had the slot when we wanted it.
     was_turned_away: AtomicBool,
     /// When that last happened, if it was making the first copy of its stream.

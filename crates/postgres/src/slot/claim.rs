@@ -9,8 +9,8 @@
 //! command would end the snapshot that it has exported. So a decoder that has a partner shows life on another connection,
 //! which [says whose it is](stand_for). Whoever is turned away ends a claim whose connections have all been idle for long.
 //!
-//! A decoder that streams may also be paused, or its machine lost. Its partner ends that claim once the source has
-//! missed it too, for half of the server's own timeout. By then the holder itself no longer counts on having the slot.
+//! A decoder that streams may also be paused, stuck or cut off. Its partner ends that claim once the source has
+//! missed it for half of the server's own timeout. By then the holder itself no longer counts on having the slot.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
@@ -77,7 +77,7 @@ pub(crate) async fn take(replication: &mut Connection, source: &Source) -> Resul
                 None => drop(replication.execute("SELECT pg_advisory_unlock_all()").await?),
             }
         }
-        if !(source.seen.is_partner_silent.load(Relaxed) && end_silent_stream(replication, source).await?) {
+        if !(source.seen.is_partner_unfit.load(Relaxed) && end_silent_stream(replication, source).await?) {
             break;
         }
         sleep(FADING_PAUSE).await;

@@ -6,14 +6,19 @@ use freshet_net::status::Duty;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::timeout;
 
-use super::{ORDERS, Trio, decoder_at};
+use super::{ORDERS, Trio, decoder_at, source_with};
+use crate::harness::link::{Link, State};
 use crate::harness::{Node, Postgres, sql, wait_for};
 
 /// The trio's decoder is active, and the other stands by.
 async fn two_decoders(schema: &str) -> (Trio, Node) {
     let postgres = Postgres::start_with(&["wal_level=logical", "max_locks_per_transaction=1024"]).await;
     sql(&postgres.connect().await, schema).await;
-    let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
+    pair(decoder_at(&postgres.address, &[]), postgres).await
+}
+
+async fn pair(mut decoder: Node, postgres: Postgres) -> (Trio, Node) {
+    let mut standby = decoder_at(&postgres.address, &[]);
     let both = ["--decoders".into(), format!("{},{}", decoder.peer_address, standby.peer_address)];
     decoder.flags.extend(both.clone());
     standby.flags.extend(both);
@@ -38,6 +43,22 @@ async fn two_decoders_get_past_a_migration_of_a_million_columns() {
     )
     .await;
     trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+}
+
+/// The source would itself wait an hour for it.
+#[tokio::test]
+async fn the_standby_ends_the_claim_of_a_decoder_that_it_hears_and_the_source_does_not() {
+    let postgres = source_with(ORDERS).await;
+    let link = Link::to(&postgres.address).await;
+    let mut decoder = decoder_at(&link.address, &[]);
+    let url = decoder.flags.iter_mut().find(|flag| flag.starts_with("postgres://")).unwrap();
+    url.push_str("%20-cwal_sender_timeout%3D1h");
+    let (trio, standby) = pair(decoder, postgres).await;
+
+    link.set(State::Cut);
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    standby.wait_until("takes over", |status| matches!(status.duty, Some(Duty::Alone | Duty::Active))).await;
     trio.assert_same("orders").await;
 }
 
