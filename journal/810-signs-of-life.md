@@ -24,10 +24,11 @@ The proof that two decoders never both release is as it was. A hold lasts for 1.
 
 ## A decoder that is stuck
 
-Signs that went on regardless would keep the slot for a decoder whose thread is deadlocked, or waits for a hung disk. So they stop unless that thread is at work: its runtime has ticked within 0.2 s,
+Signs that went on regardless would keep the slot for a decoder whose thread is deadlocked. So they stop unless that thread is at work: its runtime has ticked within 0.2 s,
 or Linux says that it is runnable, or has woken since the last look. Such a decoder is replaced up to 0.3 s later than before. A paused or cut-off one is replaced as soon, and sooner with a large catalog.
 
 An endless loop cannot be told from a long step. It is given ten minutes.
+A [hung disk](bugs/hung-disk-keeps-the-slot.md) blocks the node's threads and not the session's, and has a watch of its own.
 
 A partner used to end a claim only if it had missed that decoder's frames too. One that was cut off from the source alone, or whose last frame was stored late, [waited for the server's 3 s](bugs/takeover-waits-for-the-servers-timeout.md).
 The source's word is enough, since the hold has ended by then.

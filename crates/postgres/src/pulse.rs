@@ -2,7 +2,7 @@
 //!
 //! A thread is at work if its runtime turns, or else if the kernel runs it, has it wait for a
 //! processor, or has woken it since the last look. So a long computation is work, and so is reading
-//! a slow disk. A thread is stuck while one call blocks it, as a deadlock or a hung disk does.
+//! a slow disk. A thread is stuck while one call blocks it, as a deadlock does.
 
 use std::fs;
 use std::path::{Path, PathBuf};

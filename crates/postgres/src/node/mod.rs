@@ -20,6 +20,7 @@ mod following;
 mod from_replicas;
 mod front_end;
 mod full_disk;
+mod hung_disk;
 mod matched_snapshot;
 mod partner;
 mod positions;
@@ -94,6 +95,8 @@ struct Node {
     /// See [`rivals`].
     has_rival: AtomicBool,
     status: Arc<SessionStatus>,
+    /// When we began to store the frames of a session that we are storing now.
+    storing_since: Arc<Mutex<Option<Instant>>>,
     /// The id of our latest session's term.
     term: Mutex<Option<u64>>,
     /// The end of the commit log.
@@ -156,6 +159,7 @@ pub fn start_decoder(
         hearsay: Mutex::default(),
         from_replicas: Mutex::default(),
         has_rival: AtomicBool::default(),
+        storing_since: Arc::default(),
         term: Mutex::default(),
         written: watch::Sender::default(),
         synced: watch::Sender::default(),

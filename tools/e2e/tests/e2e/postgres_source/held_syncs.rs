@@ -125,3 +125,19 @@ async fn a_large_commit_whose_rows_a_power_cut_has_taken_is_read_from_the_source
     .await;
     pair.assert_nothing_was_fetched_again().await;
 }
+
+#[tokio::test]
+async fn a_decoder_whose_disk_hangs_makes_way_for_its_standby() {
+    let pair = Pair::start().await;
+    pair.machines[0].set(Setting::HeldSyncs, Syncs::CommitLog as u64);
+    pair.wait_until_held(0).await;
+    pair.trio.run("INSERT INTO orders (id) VALUES (1)").await;
+    pair.standby.wait_until("takes over", |status| status.duty == Some(Duty::Alone)).await;
+    pair.trio.assert_same("orders").await;
+
+    pair.machines[0].set(Setting::HeldSyncs, 0);
+    pair.standby.wait_until("has a standby", |status| status.duty == Some(Duty::Active)).await;
+    pair.trio.run("INSERT INTO orders (id) VALUES (2)").await;
+    pair.trio.assert_same("orders").await;
+    assert_eq!(pair.trio.replica.status().await.totals.base_backups, 1);
+}
