@@ -62,6 +62,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [710](710-files-that-must-agree.md) Files that must agree
 - [740](740-a-links-own-delay.md) A link's own delay
 - [812](812-leaving-a-relay-that-starves-jobs.md) Leaving a relay that starves jobs
+- [813](813-the-window-on-real-links.md) The window on real links
 
 ## The store
 

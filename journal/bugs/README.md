@@ -770,6 +770,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A session with a cursor `WITH HOLD` on wide rows waits for itself](held-cursor-blocks-its-own-session.md)
 - Fixed: [Any user's huge comment has all tables copied again and again](huge-comment-stops-every-table.md)
 - Fixed: [A large `LIMIT` on sorted distinct rows ended the node](huge-limit-kills-node.md)
+- Fixed: [A decoder whose disk hung kept the slot from a healthy standby](hung-disk-keeps-the-slot.md)
 - Fixed: [A side connection that dropped ended the stream, and a proxy's timeout restarted the first copy for ever](idle-connection-ends-the-stream.md)
 - Fixed: [From 18, `idle_replication_slot_timeout` invalidated the slot during the first copy, for ever](idle-slot-timeout-restarts-the-first-copy.md)
 - Fixed: [A harmless index on a function of a JSON field sets its table aside](index-on-a-field-sets-its-table-aside.md)
@@ -899,6 +900,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The batches of an answer that is on its way were outside the budget](answers-on-their-way-are-not-counted.md)
 - Fixed: [An archiver of the WAL under another name stalled commits again and again](archiver-under-another-name-stalls-commits.md)
 - **Open:** [Bulk DDL that has many tables judged again at each commit stalls replicas for half a minute](bulk-ddl-stalls-replicas.md)
+- Fixed: [The bulk lane starved commits on a thin link](bulk-lane-starves-commits-on-a-thin-link.md)
 - Fixed: [A catalog that was read in parts was sorted again for each part](catalog-in-parts-is-sorted-for-each.md)
 - Fixed: [Wide rows that UPDATE or VALUES computed took a primary over `--memory`](computed-wide-rows-are-not-counted.md)
 - Fixed: [Rows of 1 MB took a decoder of PostgreSQL beyond the least `--memory`](copying-wide-rows-exceeds-least-memory.md)
@@ -1031,6 +1033,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After `pg_surgery`, each reconnect cost a copy until the next commit](surgery-costs-a-copy-at-every-reconnect.md)
 - Fixed: [Built-in primary: the definitions of thousands of tables exceeded `--memory`](table-definitions-overrun-the-primarys-memory.md)
 - Fixed: [A table that an open load had written was taken for empty](table-with-an-open-load-is-taken-for-empty.md)
+- Fixed: [A takeover waited for the server's timeout if the standby still heard its partner](takeover-waits-for-the-servers-timeout.md)
 - Fixed: [Replicas showed nothing new while temporary tables were being made](temporary-tables-stop-replicas.md)
 - Fixed: [Many tenants' functions made every commit late, for good](tenants-functions-make-every-commit-late.md)
 - **Open:** [Two failovers within one file of archived WAL cost a copy of all tables](two-failovers-with-archiving-cost-a-copy.md)
