@@ -62,6 +62,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [710](710-files-that-must-agree.md) Files that must agree
 - [740](740-a-links-own-delay.md) A link's own delay
 - [812](812-leaving-a-relay-that-starves-jobs.md) Leaving a relay that starves jobs
+- [813](813-the-window-on-real-links.md) The window on real links
 
 ## The store
 
@@ -323,6 +324,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
 - [821](821-whole-transactions-for-a-starving-table.md) Whole transactions for a table that starves
 - [840](840-one-sync-for-a-commit.md) One sync for a commit
+- [841](841-what-a-commit-costs-the-nodes.md) What a commit costs the nodes, and what limits a drain
 
 ## Security
 

@@ -20,6 +20,7 @@ mod following;
 mod from_replicas;
 mod front_end;
 mod full_disk;
+mod hung_disk;
 mod matched_snapshot;
 mod partner;
 mod positions;
@@ -77,6 +78,8 @@ const SETUP_PAUSE_MAX: Duration = Duration::from_secs(600);
 const LIMIT_PERIOD: Duration = Duration::from_secs(5);
 /// A sender often waits for the source's standby. With this much lag, that is worth telling.
 const HELD_BACK_SECONDS: f64 = 3.0;
+/// After this much lag, migrations that keep replicas at one commit make the decoder unhealthy.
+const STUCK_SECONDS: f64 = 10.0;
 
 struct Node {
     shell: Shell,
@@ -94,6 +97,8 @@ struct Node {
     /// See [`rivals`].
     has_rival: AtomicBool,
     status: Arc<SessionStatus>,
+    /// When we began to store the frames of a session that we are storing now.
+    storing_since: Arc<Mutex<Option<Instant>>>,
     /// The id of our latest session's term.
     term: Mutex<Option<u64>>,
     /// The end of the commit log.
@@ -156,6 +161,7 @@ pub fn start_decoder(
         hearsay: Mutex::default(),
         from_replicas: Mutex::default(),
         has_rival: AtomicBool::default(),
+        storing_since: Arc::default(),
         term: Mutex::default(),
         written: watch::Sender::default(),
         synced: watch::Sender::default(),
@@ -251,6 +257,15 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
+            Phase::Streaming
+                if self.status.are_replicas_stuck.load(Relaxed) && status.lag_seconds > Some(STUCK_SECONDS) =>
+            {
+                Some(
+                    "the source's catalog changes so often that it is known at no commit; \
+                 pause the migrations, or use --read wal if the server allows it"
+                        .into(),
+                )
+            }
             Phase::Streaming => self.status.late_standby.stoppage().or_else(|| self.status.slot.nears_servers_cap()),
         };
         status.duty = match &followed {
