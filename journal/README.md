@@ -319,6 +319,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [741](741-a-job-costs-only-its-own-tables.md) An open job costs no slot, and at most a copy of its own tables
 - [800](800-a-change-costs-the-same-beside-any-number-of-jobs.md) A change costs the same beside any number of open jobs
 - [801](801-bookmarks-carry-only-what-is-new.md) Bookmarks carry only what is new
+- [802](802-a-second-cursor-that-does-not-gain.md) A second cursor that does not gain
 - [810](810-signs-of-life.md) Signs of life
 - [811](811-a-first-copy-of-50000-tables.md) A first copy of 50,000 tables
 - [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
