@@ -8,8 +8,11 @@ and a capped slot. After each fault, is there no copy, and are replicas fresh wi
 
 Thirteen copies of 20 GB fit neither one machine's disk nor its cores.
 
-**The answer.** With no faults, every answer was right, and the 20 GB commit showed after **0.26 s** on the slowest replica. At `d86555c7` it took 34.6 s.
-**The target of 1 s was missed.** Eight replicas reached 1.73 s, where the standby reached 1.19 s. One replica's disk stalled by itself, which cost it 63 s and its three followers 5.0 s.
+**The answer. It is exact, and no fault cost a copy. It is not yet within 1 s.**
+
+- With no faults the 20 GB commit showed after **0.26 s** on the slowest replica. At `d86555c7` it took 34.6 s.
+- The worst lag was 1.6 to 1.7 s on eight replicas, and 1.19 s on the standby. One replica's disk stalled by itself, which cost it **63 s** and its three followers 5.0 s.
+- Seven of eight faults met their target. **A takeover with 301 jobs open took 3.3 s,** against 2.5. One with 14 GB streamed took 1.9 s, where `d86555c7` had copied all tables and lagged by 320 s.
 
 ## What ran
 
@@ -17,18 +20,19 @@ Each figure is from one run, on separate virtual machines. Their processors diff
 
 | | |
 |---|---|
-| Builds | Run 1 had `68c2245f`, as shipped. The source was PostgreSQL 18.7 |
+| Builds | Run 1 had `68c2245f`, and run 2 had `b60fbcc8`, both fully optimised. The source was PostgreSQL 18.7 |
 | Machines | The source had 8 cores, each of two decoders 3, each of twelve replicas 4, and the load 6. The standby was at home, held to 4 cores of 8 |
 | Links | Replicas 1 to 4 were at home, 5 to 8 were 60 ms away, and 9 to 12 were 80 ms away. Far links had up to 30 ms of jitter, and 1 Gbit/s for each region. Replicas 5 and 9 led their regions. No TLS. The meter was at home, so its times include the round trip |
-| Flags | Decoders: `--read wal --memory 256MB --retain 1GB`. Replicas: `--retain 1GB`. `max_slot_wal_keep_size` was 5GB, beside 73 GB of WAL |
+| Flags | Decoders: `--read wal --memory 256MB --retain 1GB`. Replicas: `--retain 1GB`. `max_slot_wal_keep_size` was 5GB, beside 74 GB of WAL |
 | The job | 60 million rows of 330 bytes, flat out, with 5,000 savepoints, a tenth rolled back. Beside it 300 jobs of 20,000 rows committed together |
 | Small transactions | 40,000 a second were offered, on a million customers (Zipf 0.6). They ran at nice 10 on the source |
 | Reads | On each replica and the standby: 500 short queries, 500 polls and two reports a second. All were checked |
 
 Some things were changed to fit the source's disk. The old rows' text was a column's default, so it took no room. Most of the new rows' heap lay in memory, on the standby too. An order was about 70 bytes.
-Data checksums were off. In run 1 the orders had `synchronous_commit = off`, while heartbeats and jobs waited for their sync.
+Data checksums were off. In run 1 the orders had `synchronous_commit = off`, while heartbeats and jobs waited for their sync. In run 2 all did.
 
-**The source did not hold the offered rate.** Beside the job it took 13,800 orders a second, falling from 27,000 to 9,000, with its cores 88% busy. Once the job had ended it took over 50,000.
+**The source did not hold the offered rate.** Beside the job it took 13,800 orders a second in run 1, falling from 27,000 to 9,000, with its cores 88% busy. Once the job had ended it took over 50,000.
+In run 2 it took 7,500, so the two runs' figures do not compare the builds alone.
 
 ## Run 1: no faults
 
@@ -78,5 +82,45 @@ Lag passed 1 s in 14 spells. At home that was in 10 seconds of 1,100, and on the
 | 7 | Replica 5, 63 s; its followers, 5.0 s | Under 0.4 s | That lead's disk took 0.5 to 2.5 s for a write, for up to 75 s. A lead passes on only what it has synced. Followers left it after 2 to 3 s when it stopped, and never while it trickled |
 | 1 | Replica 9; 1.6 s | 0.40 s | Its host took 53% of its time. The applier queued behind the stager and the sessions |
 
-Two more faults showed. In the stall of 4 s the active decoder doubted its slot, and dropped its partner for 2.2 s. And 15 to 30 s after the 300 jobs had committed, while the vacuum folded 4,200 segments
+Two more bugs showed. In the stall of 4 s the active decoder doubted its slot, and dropped its partner for 2.2 s. And 15 to 30 s after the 300 jobs had committed, while the vacuum folded 4,200 segments
 into 1,900, a report of 60 ms took 7.6 s on one replica, and about 3.5 s on two more.
+
+## Run 2: faults
+
+It had the same size, on new machines. Power cuts dropped the unsynced writes of the decoders, of that replica and of the source's WAL. "Fresh" is within 1 s, and is counted to about a second.
+
+| Second | Fault | Worst lag | Fresh after the fault's end | What else |
+|--:|---|--:|--:|---|
+| 54 | The source loses power, and is back after 15 s | 16.7 s | 1.7 s | The job was discarded, and began again. The standby had shown the last commits before the crash, and replicas showed them only after it |
+| 144 | A far lead loses power for 11 s, with 301 jobs open | 12.0 s there, 0.86 s elsewhere | 1.4 s | Its followers changed upstream |
+| 185 | That lead is stopped for 34 s, to move its files | 36.3 s there, 0.38 s elsewhere | 2.3 s | |
+| 259 | The active decoder loses power, with 301 jobs open | **3.3 s** | | All jobs resumed. The other decoder had a session after 2.3 s, and its first commit showed 1.2 s later |
+| 364 | The farthest region is cut off for 60 s | 61.0 s there, 0.44 s elsewhere | 5.4 s | It had the job's missing 1.3 GB staged after about 15 s |
+| 489 | Two replicas' disks are capped for 120 s: 50 MiB/s with 200 operations, and 15 MiB/s | 0.66 s | At once | Short queries took up to 4.4 s on the first. The second fell 1.2 GB behind on the job, and was level 8 s after |
+| 659 | The active decoder's disk is capped for 45 s: 20 MiB/s with 200 operations | 0.42 s | At once | |
+| 784 | The active decoder loses power, with 14 GB of the job streamed | 1.9 s | | The job resumed from its bookmark |
+
+Outside the faults, lag passed 1 s three times. At seconds 775 and 795 it was 1.0 and 1.4 s, and **the standby was delayed too,** by 0.9 and 1.2 s. At second 274, after the takeover, it was 1.06 s on replica 8.
+
+| Phase | Took | Limit, counted as above | Half of the replicas | 90% | The last | Standby |
+|---|--:|--:|--:|--:|--:|--:|
+| First copy | 102 s | 77 s | 102.0 s | 102.3 s | 102.3 s | |
+| The job, with the 50 s that the crash cost it | 997 s | 820 s | 997.4 s | 997.8 s | 997.8 s | 997.2 s |
+| Its commit, until visible | **0.58 s** | 0.11 s | 0.16 s | 0.58 s | 0.58 s | 0.001 s |
+| From that commit to the first report | 1.1 s | 0.24 s | 0.31 s | 1.1 s | 1.1 s | 0.11 s |
+| The 300 commits, the worst until visible | 0.53 s | 0.11 s | 0.32 s | 0.49 s | 0.53 s | 0.07 s |
+| From those to a first report, the worst | 2.0 s | 0.24 s | 0.63 s | 1.3 s | 2.0 s | 0.29 s |
+
+At the large commit the last four were those that had been cut off. The meter had to reconnect to them just then, and their heartbeats show 0.33 s at most. Next came replica 8, with 0.52 s.
+Its host took 57% of its time all night, and it was also the last to report on the 300 jobs.
+
+- Typical lag was 19 to 22 ms at home, 106 to 130 ms at 60 ms, and 124 to 128 ms at 80 ms. The standby's was 5 ms.
+- The source was 63% busy, decoders 29 to 33%, and replicas 26 to 48%. The rest was mostly idle, but on replica 8. No machine waited for its disk for more than 7% of the time.
+- In the minute after the 300 commits no report took over 1.0 s.
+- A decoder's memory peaked at 163 MB, and a replica's at 1,284 MB. No node crashed. The totals, the sums and `freshet verify` agreed as in run 1.
+- **One lead is open.** Nine seconds after the first takeover, the slot moved on without 16 of the resumed jobs, since they had no bookmark. It then held under 1 GB of its 5.
+  No harm followed, but a reconnection just then would have cost a copy of their table. The cause was not traced.
+
+## What these runs do not show
+
+`b60fbcc8` has none of the later changes for a lead whose disk stalls, or for the decoder's questions that waited behind `wal::push`. No build has been seen to stay within 1 s for a whole night.
