@@ -58,7 +58,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Rows were lost if an index was switched off and on by hand while the decoder polled or was down](index-switched-off-between-readings-loses-rows.md)
 - Fixed: [Rows were lost if a load cleared `indisunique`, or `indisvalid` together with `indisready`](index-switched-off-by-other-flags-loses-rows.md)
 - Fixed: [A job was lost when another was resumed](job-is-lost-when-another-resumes.md)
+- Fixed: [With `pgoutput`, a job lost its rows of a table that was published while the slot was made](job-loses-its-rows-of-a-table-published-while-the-slot-is-made.md)
 - Fixed: [A replica removed kept copies for room, and gave up a store that it could not keep](kept-copies-are-removed-for-room.md)
+- Fixed: [A kept copy lacked a table whose copy the replica had shown, and not yet synced](kept-copy-lacks-a-copy-that-was-not-synced.md)
 - Fixed: [A kept copy lacked a table whose copy had ended just before the replica crashed](kept-copy-lacks-a-table-copied-before-a-crash.md)
 - Fixed: [A kept copy lacked commits that the replica had shown before a crash](kept-copy-lacks-commits-shown-before-a-crash.md)
 - Fixed: [A kept copy refused a table that the source had been altering](kept-copy-refuses-a-table-that-was-being-altered.md)
@@ -72,9 +74,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A voter without `--voters` forked its group, on a disk from when it was alone or on an empty one with `--init`](lone-era-disk-forks-the-group.md)
 - Fixed: [A lone voter took a damaged or missing end of its WAL for a torn write](lone-voter-drops-a-damaged-tail.md)
 - Fixed: [A lone voter on an old disk took writes though its decoders were ahead](lone-voter-on-an-old-disk-answers.md)
+- Fixed: [With `pgoutput`, what the sender lost beside a migration that left no trace stayed lost](losses-that-no-rule-sees-stayed-for-good.md)
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](malformed-copy-input-is-loaded.md)
 - Fixed: [With `pgoutput` before 15.15, 16.11 and 17.7, rows that `MERGE` deleted could stay](merge-deletes-rows-that-have-no-identity.md)
 - Fixed: [Behind an address that moved, the decoder stayed with the old primary, and mixed the two servers](moved-address-leaves-decoder-on-old-primary.md)
+- Fixed: [A store that was moved aside was deleted with the last rows of a table that only its stream had](moved-aside-store-is-judged-without-its-stream.md)
 - Fixed: [A slot that somebody had moved on hid a restore, for good](moved-slot-hides-a-restore.md)
 - Fixed: [A slot that was moved by hand could hide a restore, where there was neither a landmark nor WAL to read](moved-slot-hides-a-restore-with-no-wal-to-read.md)
 - Fixed: [With `pgoutput`, after a restart beside a job and a migration, later rows lacked a field](new-sender-misses-half-a-migration.md)
@@ -105,6 +109,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A crash while a transaction with 16,384 or more cuts was being retired could lose a row](retirement-cut-in-two.md)
 - Fixed: [With `pgoutput`, a job that rolled back a savepoint beside a migration lost rows or values](rolled-back-savepoint-loses-a-jobs-later-rows.md)
 - Fixed: [With `pgoutput`, a job that added a column lost its values if another table held its row type](row-type-makes-the-sender-forget-a-new-column.md)
+- **Open:** [`--salvage` of a store that was moved aside refuses a table that was set aside just before the crash](salvage-passes-a-tables-last-rows.md)
 - Fixed: [With `pgoutput`, a savepoint that called `pg_switch_wal()` lost most of its rows](savepoint-is-streamed-as-a-transaction.md)
 - Fixed: [A savepoint that had just begun was taken for aborted](savepoint-that-just-begins-is-taken-for-aborted.md)
 - Fixed: [Rows were lost if a unique index that one transaction had switched off by hand later became the key](second-index-that-was-off-becomes-the-key.md)
@@ -120,7 +125,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table that format 9 had copied was never counted](table-that-format-9-copied-is-never-counted.md)
 - Fixed: [A table with no columns stopped every backup](table-with-no-columns-stops-every-backup.md)
 - Fixed: [The 33rd table to halt was in no kept copy](thirty-third-halted-table-is-in-no-kept-copy.md)
+- **Open:** [A `--trust-disk` that stays in a command line counts again for a disk from before its first use](trust-disk-that-stays-counts-for-an-older-disk.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](two-keys-become-one-in-euc.md)
+- Fixed: [With `pgoutput`, a table lost a field of a type that only an excluded table had held](type-of-an-excluded-table-loses-its-new-field.md)
 - Fixed: [A savepoint whose transaction the WAL did not name lost its rows after a restart](unnamed-savepoint-is-lost-between-two-cursors.md)
 - Fixed: [A slot that skipped commits was trusted if the WAL before it could not be read](unread-wal-before-a-standbys-slot-passes.md)
 - Fixed: [One `UPDATE` moved a row twice, and under `REPEATABLE READ` wrote a row that its snapshot lacked](update-moves-a-row-twice.md)
@@ -150,6 +157,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An array of text that met an array of names kept the database's collation](array-of-text-beside-names-keeps-its-collation.md)
 - Fixed: [An assignment to a variable runs a revoked cast to a length](assignment-runs-a-revoked-cast.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bare-lsn-of-another-running-history-passes.md)
+- Fixed: [With `pgoutput` behind a standby, a commit showed without the rows of an orphaned savepoint](behind-a-standby-a-commit-shows-without-its-orphaned-savepoint.md)
 - Fixed: [A call of a quoted literal runs a function, where the source casts to a domain of that name](call-by-a-domains-name-is-not-taken-for-a-cast.md)
 - Fixed: [`CASE` guarded nothing in a join with no equality](case-in-a-join-guards-nothing.md)
 - Fixed: [A CASE with a dozen branches of subqueries was refused](case-of-a-dozen-subqueries-is-refused.md)
@@ -244,6 +252,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A handler caught the error of a row that the source skips](handler-catches-a-row-that-the-source-skips.md)
 - Fixed: [A handler caught an error in an operand that the source never computes](handler-catches-an-error-that-the-source-folds-away.md)
 - Fixed: [A handler caught the error of a text that the source reads](handler-catches-input-that-the-source-reads.md)
+- **Open:** [A function's handler may run where the source's planner drops the failing call, or be skipped where that evaluates it](handler-goes-by-another-plan-than-the-sources.md)
 - Fixed: [A handler did not run for an error that the source has in planning](handler-misses-an-error-of-planning.md)
 - Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](handler-that-only-logs-the-message-is-refused.md)
 - Fixed: [A function that ignores a set-returning argument gave three rows for one](ignored-set-argument-gives-extra-rows.md)
@@ -255,6 +264,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A variable of a domain of `information_schema` is not checked](information-schemas-domain-is-not-checked.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [An inlined `BETWEEN` drew its argument twice](inlined-between-draws-its-argument-twice.md)
+- Fixed: [A count that copies kept interrupting switched off the check for repeated keys](interrupted-count-switches-off-the-check-for-repeated-keys.md)
 - Fixed: [An ISO interval differed by a microsecond](iso-interval-is-rounded-otherwise.md)
 - Fixed: [A job that was resumed twice repeated its rows](job-resumed-twice-repeats-its-rows.md)
 - Fixed: [A join beside a lateral saw a table that is out of scope](join-beside-a-lateral-sees-a-table-that-is-out-of-scope.md)
@@ -363,6 +373,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A replica went back in time when the decoder turned to a standby that lagged](replica-goes-back-in-time-behind-another-standby.md)
 - Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](replica-goes-back-to-the-old-primary.md)
 - Fixed: [With `pgoutput`, a replica showed a commit of whose record the standby had only half](replica-shows-a-commit-of-which-the-standby-has-half.md)
+- **Open:** [A replica that starts may lack the commits of a standby that was promoted out of the decoder's reach](replica-starts-beside-a-silent-successor.md)
 - Fixed: [A replica that waited for room, with no transaction open, heard of no restore](replica-that-waits-for-room-hears-nothing.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](replicas-go-back-when-the-followed-standby-is-down.md)
 - Fixed: [A report is refused if its view reads a table whose every column is excluded](report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
@@ -380,6 +391,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function's rows lost their columns' collations](returned-rows-lose-their-columns-collations.md)
 - Fixed: [A revoked built-in function closed queries that never call it](revoked-built-in-closes-what-never-calls-it.md)
 - Fixed: [A revoked `pg_options_to_table` still runs](revoked-catalog-helper-still-runs.md)
+- Fixed: [A cast to a column's own precision was a second key of grouping sets](rounded-key-of-grouping-sets-is-a-second-key.md)
 - Fixed: [A cast to a row kept what its fields cut](row-cast-in-a-function-keeps-what-its-fields-cut.md)
 - Fixed: [`SELECT z FROM (SELECT) z` was `42703`](row-of-no-columns-does-not-exist.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](row-removed-by-pg-surgery-after-a-rewrite-stays.md)
@@ -526,6 +538,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view's guard was never called](check-in-a-with-query-is-never-called.md)
 - Fixed: [The catalog's checkpoint kept an excluded default whose column number an open transaction had reused](checkpoint-keeps-a-default-whose-column-number-is-reused.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](cluster-up-forgets-excluded-columns.md)
+- Fixed: [Comments on excluded things' constraints, checks of whole rows and generated expressions reached replicas](comments-on-excluded-constraints-reach-replicas.md)
 - **Open:** [Excluded values reach the disks through triggers' copies and renamed columns](copies-of-excluded-values-reach-the-disks.md)
 - Fixed: [The count of reports told a role how many rows a view or a function hides](count-of-reports-tells-of-hidden-rows.md)
 - Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](crash-in-the-cap-wipes-the-trace-of-a-protection.md)
@@ -594,6 +607,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A later error in a pipeline undid DISCARD ALL](pipelined-discard-all-is-undone.md)
 - **Open:** [To plan a copy's query, PostgreSQL runs a function in the table's index, and not always with its owner's rights](planning-a-copy-runs-a-users-function.md)
 - Fixed: [A policy showed later rows by a privilege that had been revoked](policy-goes-by-a-revoked-privilege.md)
+- Fixed: [A policy went by the grants of a sequence or an unlogged table that had been swapped out](policy-goes-by-a-swapped-objects-grants.md)
+- **Open:** [A policy that looks in `pg_class` for the name of an index, a sequence or an unlogged table is about a second late](policy-goes-by-an-indexs-older-name.md)
 - Fixed: [A policy on a whole row ignored an excluded column](policy-on-a-partial-row.md)
 - Fixed: [A policy's error quoted a hidden row](policys-error-quotes-a-hidden-row.md)
 - Fixed: [A policy's function went by memberships older than the rows](policys-function-goes-by-old-memberships.md)
@@ -614,6 +629,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With credentials, a login that was no role read every table unless a list said otherwise](roles-txt-with-a-bom-opens-the-first-login.md)
 - Fixed: [A table that was rotated unseen, and then got a new owner, was replicated](rotated-table-with-a-new-owner-escapes-its-exclusion.md)
 - Fixed: [Row security was bypassed through partitions and children](row-security-partitions-readable.md)
+- **Open:** [`--salvage` shows materialized views, defaults, checks and comments of what was excluded after the copy was made](salvage-shows-copies-of-what-was-excluded-later.md)
 - Fixed: [Sequences escaped the rules of other relations](sequences-escape-the-rules-of-relations.md)
 - Fixed: [While a table is set aside, a replica's disk keeps values that are excluded later](set-aside-table-keeps-later-excluded-values-for-ever.md)
 - Fixed: [A policy beside `set_config` saw the last tenant](set-config-leaves-policies-the-last-tenant.md)
@@ -754,6 +770,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A session with a cursor `WITH HOLD` on wide rows waits for itself](held-cursor-blocks-its-own-session.md)
 - Fixed: [Any user's huge comment has all tables copied again and again](huge-comment-stops-every-table.md)
 - Fixed: [A large `LIMIT` on sorted distinct rows ended the node](huge-limit-kills-node.md)
+- Fixed: [A decoder whose disk hung kept the slot from a healthy standby](hung-disk-keeps-the-slot.md)
 - Fixed: [A side connection that dropped ended the stream, and a proxy's timeout restarted the first copy for ever](idle-connection-ends-the-stream.md)
 - Fixed: [From 18, `idle_replication_slot_timeout` invalidated the slot during the first copy, for ever](idle-slot-timeout-restarts-the-first-copy.md)
 - Fixed: [A harmless index on a function of a JSON field sets its table aside](index-on-a-field-sets-its-table-aside.md)
@@ -820,6 +837,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`pg_restore --clean --no-comments` into the source stopped the decoder](restore-without-comments-stops-the-decoder.md)
 - Fixed: [A replica of a restored copy stopped the group that the copy was taken from](restored-copy-stops-the-group.md)
 - Fixed: [A voter that had asked the wrong voters stopped for good, though its group had lost nothing](returning-voter-stops-for-good.md)
+- Fixed: [The roles waited behind a search of all views](roles-wait-behind-a-search-of-all-views.md)
 - Fixed: [A rollback to a savepoint ends a `FOR UPDATE` portal that was bound before it](rollback-ends-an-older-locking-portal.md)
 - Fixed: [A job that filled a node's disk within a savepoint stopped it, even once that was rolled back and the rest had committed](rollback-to-a-savepoint-leaves-a-node-full.md)
 - Fixed: [A job that uses up a follower's quota to the last byte stops it, even once it is rolled back](rolled-back-job-leaves-a-quota-used-up.md)
@@ -845,7 +863,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Some statements ignore `statement_timeout` and `pg_terminate_backend`](statements-that-cannot-be-stopped.md)
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](still-standby-stops-heartbeats.md)
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](switchover-with-no-decoder-stops-replicas.md)
-- **Open:** [With `pgoutput`, a table may not answer while overlapping jobs roll back savepoints beside its repeated migrations](table-starves-beside-overlapping-jobs-and-migrations.md)
+- Fixed: [With `pgoutput`, a table did not answer while overlapping jobs rolled back savepoints beside its repeated migrations](table-starves-beside-overlapping-jobs-and-migrations.md)
 - Fixed: [A table stays "being altered" after a restore of an idle source](table-stays-being-altered-after-a-restore.md)
 - **Open:** [With `pgoutput`, a table whose writers take turns with `LOCK TABLE` is never published](table-whose-writers-take-turns-is-never-published.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](takeover-during-a-whole-copy-waits-30-s.md)
@@ -853,6 +871,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](toasted-default-halts-every-replica.md)
 - Fixed: [transaction_timeout spared a client that read no replies](transaction-timeout-spares-a-stalled-pipeline.md)
 - Fixed: [A voter that was restored again was stopped by a decoder of the first restore](twice-restored-voter-stops-for-its-decoder.md)
+- Fixed: [Two decoders ousted each other for ever at one long step](two-decoders-oust-each-other-at-a-long-step.md)
 - Fixed: [An answer that could not be read back from its file went on from the wrong place](unread-piece-of-an-answer-ends-the-node.md)
 - Fixed: [From 18, a `NOT NULL` that was `NOT VALID` made an index the key, and set its table aside](unvalidated-not-null-sets-a-table-aside.md)
 - Fixed: [An `UPDATE` of keys could be in a deadlock that PostgreSQL would not have](update-of-keys-deadlocks-over-a-later-row.md)
@@ -881,6 +900,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The batches of an answer that is on its way were outside the budget](answers-on-their-way-are-not-counted.md)
 - Fixed: [An archiver of the WAL under another name stalled commits again and again](archiver-under-another-name-stalls-commits.md)
 - **Open:** [Bulk DDL that has many tables judged again at each commit stalls replicas for half a minute](bulk-ddl-stalls-replicas.md)
+- Fixed: [The bulk lane starved commits on a thin link](bulk-lane-starves-commits-on-a-thin-link.md)
 - Fixed: [A catalog that was read in parts was sorted again for each part](catalog-in-parts-is-sorted-for-each.md)
 - Fixed: [Wide rows that UPDATE or VALUES computed took a primary over `--memory`](computed-wide-rows-are-not-counted.md)
 - Fixed: [Rows of 1 MB took a decoder of PostgreSQL beyond the least `--memory`](copying-wide-rows-exceeds-least-memory.md)
@@ -906,6 +926,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The first readers of a row that has grown in small steps take a replica far over its budget](first-readers-of-a-grown-row.md)
 - Fixed: [A window's `first_value` was copied for each row, outside the budget](first-value-is-copied-outside-the-budget.md)
 - Fixed: [A fold that renumbered copied rows hid them from probes](fold-that-renumbers-copied-rows-hides-them-from-probes.md)
+- Fixed: [Followers stayed with a relay that starved their jobs](followers-stay-with-a-relay-that-starves-jobs.md)
+- Fixed: [Followers stayed with a relay whose disk stalled](followers-stay-with-a-relay-whose-disk-stalls.md)
 - Fixed: [Wide rows that have been freed take up much of a small replica's budget](freed-wide-rows-stay-in-every-arena.md)
 - Fixed: [Wide rows that were rolled back during a compaction kept their room on the disk](garbage-deleted-by-name-keeps-its-room.md)
 - Fixed: [A statement could get `53200` without having waited for memory](gatherer-inherits-an-old-wait-in-vain.md)
@@ -919,14 +941,17 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A resumed job was read from its start if an older one had just ended](job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A job with a savepoint for each long value is not streamed](job-of-savepoints-and-long-values-is-not-streamed.md)
 - Fixed: [A job that the slot had outrun, and that could not resume, cost a copy of all tables](job-that-cannot-resume-costs-a-copy-of-all.md)
+- Fixed: [With `pgoutput`, a job that made and loaded many partitions held up all commits](job-that-makes-many-partitions-holds-up-all-commits.md)
 - Fixed: [A job that truncated a table often overran the primary's memory](job-that-truncates-often-overruns-the-primary.md)
 - Fixed: [A job that truncated a table often overran a replica's memory](job-that-truncates-often-overruns-the-replica.md)
 - Fixed: [A job, and every commit after it, waits behind the copy of another table](job-waits-behind-another-tables-copy.md)
 - Fixed: [A job that updates one row many times is held whole in a replica's memory](job-with-a-hot-row-exceeds-replica-memory.md)
+- Fixed: [Jobs that wrote many tables took the decoder over its budget](jobs-that-write-many-tables-overrun-the-decoder.md)
 - **Open:** [A join that gives rows of 100 kB can take the smallest replica just over its budget](join-of-long-rows-can-pass-the-least-budget.md)
 - Fixed: [A join gathered thousands of long rows if they followed short ones](joins-gather-long-rows-that-follow-short-ones.md)
 - Fixed: [A label that was renamed back cost a copy](label-renamed-back-costs-a-copy.md)
 - Fixed: [Many labels that were added in one place cost a copy](labels-added-in-one-place-cost-a-copy.md)
+- Fixed: [Behind PostgreSQL, lag is many syncs long](lag-is-many-syncs-long.md)
 - Fixed: [A replica grew with every large transaction that it was behind by](lagging-replica-lists-every-spool.md)
 - Fixed: [A write that waited kept the trees of all the statements after it](later-statements-wait-with-their-trees.md)
 - Fixed: [A decoder with the least budget passed it during a fresh copy](least-decoder-passes-its-budget-in-a-fresh-copy.md)
@@ -965,9 +990,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Prepared calls kept their functions outside the budget](prepared-calls-keep-their-functions-outside-the-budget.md)
 - Fixed: [Prepared `SELECT *` statements overran the budget](prepared-select-star-overruns-the-budget.md)
 - Fixed: [A primary goes far over `--memory` with a few ordinary sessions](primary-memory-outside-the-budget.md)
+- Fixed: [A purge beside many open jobs held up all commits](purge-beside-open-jobs-holds-up-commits.md)
 - Fixed: [Quoting a text again and again took memory without bound](quoting-again-and-again-has-no-bound.md)
 - Fixed: [`RAISE` built its message outside the budget](raise-builds-its-message-outside-the-budget.md)
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](ranges-of-a-copy-overrun-a-thin-link.md)
+- Fixed: [A small report could take seconds while many jobs' rows were folded](reads-amid-a-fold-step-over-its-tombstones.md)
 - Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](reads-queue-behind-jobs-for-wide-rows.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](reconnect-makes-small-commits-wait.md)
 - Fixed: [Records' types took memory without bound](records-shapes-are-never-freed.md)
@@ -980,6 +1007,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](replica-that-catches-up-with-wide-rows-exceeds-memory.md)
 - Fixed: [Reports after many jobs with random keys can take a replica over its least budget](reports-over-many-jobs-can-pass-the-least-budget.md)
 - Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](reports-that-lengthen-rows-exceed-memory.md)
+- Fixed: [Behind a standby, a restart beside open transactions reconnected without end](restart-behind-a-standby-reconnects-without-end.md)
 - Fixed: [A restart dropped the jobs whose bookmarks exceeded one share of the budget](restart-drops-bookmarks-beyond-one-share.md)
 - Fixed: [With text in a key, commits after a restart of the source wait until all its collations and time zones have been read](restart-waits-for-all-collations-and-zones.md)
 - Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](retained-spools-exceed-decoder-memory.md)
@@ -987,19 +1015,25 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A row stayed too large after its long column was dropped](row-stays-too-large-after-its-column-is-dropped.md)
 - **Open:** [A lock on a table that is a column's type holds up all commits](row-type-makes-commits-wait-for-a-lock.md)
 - Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](rows-computed-in-whole-batches-exceed-memory.md)
+- Fixed: [Rows under an outer savepoint held up all commits](rows-under-an-outer-savepoint-hold-up-commits.md)
+- Fixed: [A series joined to a few rows was a report](series-joined-to-a-table-is-a-report.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](set-tablespace-after-a-load-costs-a-copy.md)
+- Fixed: [A short query was planned as a report if its table's count ended meanwhile](short-query-becomes-a-report-as-a-count-ends.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](short-statements-wait-with-their-trees.md)
 - Fixed: [The slot moved to a bookmark that the standby decoder did not have yet](slot-passes-a-bookmark-that-the-standby-lacks.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](slow-standby-makes-commits-wait-for-an-open-job.md)
+- Fixed: [A slow sync on the source made the active decoder doubt its slot](slow-sync-on-the-source-ends-the-hold.md)
 - Fixed: [A job that writes many tables, or is slow, makes a replica grow with its small segments](small-segments-of-an-open-job.md)
 - Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](some-sorts-do-not-spill.md)
 - Fixed: [A large sort by long text could fail where it ought to spill](sort-of-long-text-runs-out-of-memory.md)
 - **Open:** [A source and its lone decoder that are restored from one moment can cost a needless copy of all tables](source-and-decoder-restored-together-now-cost-a-full-copy.md)
 - Fixed: [After a restart of the source, commits waited for the WAL of old transactions](source-restart-makes-commits-wait-for-old-wal.md)
 - Fixed: [Loading a table with many optional columns takes a replica over its budget](sparse-columns-exceed-replica-memory.md)
+- Fixed: [A stalled sync on the source held back commits that were flushed already](stalled-sync-holds-back-flushed-commits.md)
 - Fixed: [After `pg_surgery`, each reconnect cost a copy until the next commit](surgery-costs-a-copy-at-every-reconnect.md)
 - Fixed: [Built-in primary: the definitions of thousands of tables exceeded `--memory`](table-definitions-overrun-the-primarys-memory.md)
 - Fixed: [A table that an open load had written was taken for empty](table-with-an-open-load-is-taken-for-empty.md)
+- Fixed: [A takeover waited for the server's timeout if the standby still heard its partner](takeover-waits-for-the-servers-timeout.md)
 - Fixed: [Replicas showed nothing new while temporary tables were being made](temporary-tables-stop-replicas.md)
 - Fixed: [Many tenants' functions made every commit late, for good](tenants-functions-make-every-commit-late.md)
 - **Open:** [Two failovers within one file of archived WAL cost a copy of all tables](two-failovers-with-archiving-cost-a-copy.md)
@@ -1015,6 +1049,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [With `--read wal`, another database's commit that waits for a standby holds up all of ours](wal-other-database-holds-commits-up.md)
 - Fixed: [The decoder's memory grows with a job's subtransactions](wal-savepoints-exceed-memory.md)
 - Fixed: [Pieces of wide rows that were garbage stayed on the disk for ever](wide-garbage-leaves-pieces-on-disk.md)
+- Fixed: [One wide row made a read by an index a scan of its table](wide-row-makes-an-index-scan-a-table-scan.md)
 - Fixed: [Wide rows took a decoder of voters over its memory, the more so for each follower](wide-rows-exceed-decoder-memory.md)
 - Fixed: [Wide rows took a replica over its least budget](wide-rows-exceed-follower-memory.md)
 - **Open:** [Rows of many megabytes take a decoder of PostgreSQL over a small budget](wide-rows-exceed-postgres-decoder-memory.md)
@@ -1025,6 +1060,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## False errors and refusals
 
 - **Open:** [An array of `pg_lsn` is refused](array-of-positions-is-refused.md)
+- Fixed: [A busy follower blamed its link](busy-follower-blames-its-link.md)
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](dropped-subquery-needs-a-grant.md)
 - **Open:** [In a report within a function or a write, a condition with a subquery does not guard the conditions after it](guard-with-a-subquery-is-asked-last.md)

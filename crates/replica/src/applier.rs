@@ -22,6 +22,7 @@ use freshet_log::Next;
 use freshet_store::{DeferredCommit, Lasting, Store};
 use freshet_stream::Stream;
 use freshet_types::balance::{self, Entry};
+use freshet_types::comparison::Step;
 use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::showing::Showing;
@@ -29,6 +30,7 @@ use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition
 use tokio::time::Instant;
 use tracing::info;
 
+use crate::comparing::Comparer;
 use crate::counting;
 use crate::halted_tables::HaltingTables;
 use crate::held_place::HeldPlace;
@@ -37,6 +39,7 @@ use crate::node::Node;
 use crate::passing::Passing;
 use crate::source_history::has_source_rows;
 use crate::staging::Staging;
+use crate::starving::BatchTimer;
 
 /// During a backlog, the snapshot moves after about this many bytes of changes.
 const BATCH_BYTES: usize = 1 << 20;
@@ -60,6 +63,7 @@ pub(crate) async fn apply(
         held_place: HeldPlace::in_store(&node.env, node.directory.store(&current)),
         held_at: held_at(&node),
         halting: HaltingTables::default(),
+        comparer: Comparer::default(),
         shown_lasting: None,
         is_disowning: false,
         replay_end,
@@ -129,6 +133,7 @@ struct Applier {
     held_place: HeldPlace,
     held_at: Option<Lsn>,
     halting: HaltingTables,
+    comparer: Comparer,
     /// Of what readers last saw, while tables are halting. Within a stretch they may stay there for long.
     shown_lasting: Option<Lasting>,
     /// The whole store has just been kept, and this frame gives up all its tables.
@@ -173,11 +178,21 @@ impl Applier {
             match located.record {
                 Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located).await?,
                 Record::Term { id, .. } => {
+                    self.comparer.cancel();
                     self.store.begin_term(Term { start, id })?;
                     self.abort_ruled_out(&located).await?;
                 }
                 Record::Commit { changes, .. } if let Some(entries) = balance::entries_in(&changes)? => {
                     self.take_entries(&entries, end).await?;
+                }
+                Record::Commit { changes, .. } if let Some(step) = Step::of(&changes)? => {
+                    self.end = end;
+                    if step == Step::Mark {
+                        self.publish().await?;
+                        self.comparer.mark(self.store.snapshot());
+                    } else {
+                        self.comparer.end(&self.node, self.stream.database(), step, start);
+                    }
                 }
                 Record::Commit { changes, .. } => {
                     self.store.balances().add_commit(end, &changes)?;
@@ -275,6 +290,7 @@ impl Applier {
                 return Ok(());
             }
             self.node.activity.lock().awaited = Some((xid, last.through));
+            self.store.release_right_of_way();
             let began = *waiting_since.get_or_insert_with(|| self.node.env.clock.now());
             progress.changed().await.map_err(|_| Fault::Stopping)?;
             self.node.slow_commits.lock().on_staging_wait(began..self.node.env.clock.now());
@@ -328,10 +344,18 @@ impl Applier {
     async fn write_batch(&mut self) -> Result<(), Fault> {
         // Only a simulation's budget is small enough to matter here.
         let share_bytes_min = (self.node.options.memory_bytes / 2048).clamp(1, SHARE_BYTES_MIN) as usize;
-        let (commits, shares, store) =
-            (take(&mut self.batch), take(&mut self.bytes) / share_bytes_min, self.store.clone());
-        let share_min = commits.len().div_ceil(shares.max(1)).max(1);
-        self.pool.run_shared(commits, share_min, move |share| store.apply(share)).await
+        let (commits, bytes, store) = (take(&mut self.batch), take(&mut self.bytes), self.store.clone());
+        let share_min = commits.len().div_ceil((bytes / share_bytes_min).max(1)).max(1);
+        if bytes < share_bytes_min {
+            return if commits.is_empty() { Ok(()) } else { store.apply(&commits) };
+        }
+        let timer = BatchTimer::start(&self.node.env.clock);
+        let timing = timer.clone();
+        self.pool.run_shared(commits, share_min, move |share| timing.time(|| store.apply(share))).await?;
+        if timer.was_starved(bytes >= BATCH_BYTES) {
+            self.store.claim_right_of_way();
+        }
+        Ok(())
     }
 
     async fn publish(&mut self) -> Result<(), Fault> {

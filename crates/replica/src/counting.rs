@@ -72,8 +72,14 @@ async fn count_written_tables(store: &Store) -> Result<Infallible, Fault> {
     loop {
         sleep(ROUND_PAUSE).await;
         for table in store.balances().tables(Standing::Written) {
-            let (began, count) = (Instant::now(), store.snapshot().count(table)?);
-            finish(count).await;
+            let (mut began, mut count) = (Instant::now(), store.snapshot().count(table)?);
+            while count.as_mut().is_some_and(RowCount::step) {
+                yield_now().await;
+                let paused = Instant::now();
+                store.give_way().await;
+                began += paused.elapsed();
+            }
+            drop(count);
             sleep(began.elapsed() * REST_FACTOR).await;
         }
     }
@@ -95,6 +101,5 @@ async fn report_wrong_tables(node: &Node, database: DatabaseId, store: &Store) -
 
 /// Passes word of tables that do not add up, here or further down, to the upstream that is being followed.
 pub(crate) async fn report(node: &Node, database: DatabaseId, tables: Vec<TableId>, hops: u8) -> Result<(), Broken> {
-    let upstream = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
-    peer::report_miscounts(&node.env, &upstream, database, tables, hops).await
+    peer::report_miscounts(&node.env, &node.followed_upstream(), database, tables, hops).await
 }

@@ -16,7 +16,7 @@ use freshet_types::{DatabaseId, Lsn, decoder_catalog};
 use tokio::time::Instant;
 
 use crate::node::Node;
-use crate::{counting, source_history, upstreams};
+use crate::{comparing, counting, source_history, upstreams};
 
 /// How long after copying a base backup it still keeps a follower waiting for one.
 const CATCHING_UP_MAX: Duration = Duration::from_secs(60);
@@ -62,6 +62,10 @@ impl Service for Node {
             }
             Request::Miscounts { tables, hops } => {
                 counting::report(self, stream.database(), tables, hops).await?;
+                link.sender.send(&Message::Ping).await
+            }
+            Request::Compared { verdict, hops } => {
+                comparing::report(self, stream.database(), verdict, hops).await?;
                 link.sender.send(&Message::Ping).await
             }
             Request::Verify => {
@@ -132,7 +136,7 @@ impl Node {
     }
 
     fn progress_report(&self, stream: &Stream) -> ProgressReport {
-        let (route, is_relaying) = (self.route.lock().clone(), self.has_room_for_commits());
+        let (route, is_relaying) = (self.route.lock().clone(), self.has_room_for_commits() && !stream.is_stalling());
         let (timeline, withdrawn) = (self.timeline(), self.source_history.withdrawn());
         let vouch = self.vouch.get(&*self.env.clock);
         ProgressReport { route, is_relaying, timeline, withdrawn, vouch, ..stream.progress_report() }

@@ -198,7 +198,8 @@ impl Attempt {
         self.node.source_history.note_store(&store);
 
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);
-        let (pool, workers) = WorkerPool::start(&self.node.env, "applier-worker", Priority::Normal);
+        let workers = WorkerPool::WORKERS + self.node.options.further_workers() as usize;
+        let (pool, workers) = WorkerPool::with_workers(&self.node.env, "applier-worker", Priority::Normal, workers);
         self.tasks.extend(stagers.into_iter().chain(workers));
         self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, pool));
         self.spawn("staleness", &stream, readiness::sample_positions(self.node.clone(), stream.clone(), store.clone()));
@@ -250,6 +251,8 @@ impl Attempt {
             store.flush()?;
         }
         let stream = opened?.map_or_else(|| directory.restart_stream(&current, &store), Ok)?;
+        // The applier would pass a copy that lacks rows, and might come to a loss of the source's before it had them again.
+        stream.salvage_committed_spools().or_else(Fault::unless_full_disk)?;
         stream.note_store(store.history(), store.tip().lsn);
         self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))

@@ -23,6 +23,7 @@ mod recovery;
 pub mod role_names;
 mod spool;
 mod spool_table;
+mod stalls;
 mod start;
 mod stream;
 mod synced_spools;
@@ -30,6 +31,7 @@ mod traces;
 mod trouble;
 pub mod verify;
 mod vouch;
+mod whole_commits;
 
 pub use checkpoint::RestartPositions;
 pub use feed::{Due, Feed, FeedScope};

@@ -27,6 +27,20 @@ impl SourceSnapshot {
     }
 }
 
+/// The transaction ids from `start` on and before `end`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct XidRange {
+    pub start: u64,
+    pub end: u64,
+}
+
+impl XidRange {
+    /// The catalog has only the low half of an id, so one from before a wraparound may be taken for these.
+    pub(crate) fn contains(self, xid: SourceXid) -> bool {
+        u64::from(xid.wrapping_sub(self.start as SourceXid)) < self.end.saturating_sub(self.start)
+    }
+}
+
 /// Which transactions a copy sees.
 #[derive(Clone)]
 pub enum CopySnapshot {
@@ -44,6 +58,14 @@ pub enum CopySnapshot {
 }
 
 impl CopySnapshot {
+    /// All earlier transactions had ended.
+    pub(crate) fn oldest(&self) -> SourceXid {
+        match *self {
+            CopySnapshot::OnPrimary(ref it) => it.running.iter().copied().fold(it.next, u64::min) as SourceXid,
+            CopySnapshot::OnStandby { oldest, .. } => oldest,
+        }
+    }
+
     /// `None` if that cannot be told. The transaction's commit record starts somewhere in this part of the source's WAL.
     pub fn sees(&self, xid: SourceXid, commit_start: RangeInclusive<Lsn>) -> Option<bool> {
         let (before, after, oldest, next) = match *self {

@@ -10,6 +10,8 @@ pub mod cell;
 pub mod change;
 pub mod choices;
 pub mod columnar;
+pub mod comparison;
+pub mod compression;
 pub mod copy;
 mod crc;
 pub mod database;

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_types::comparison::Verdict;
 use freshet_types::{DatabaseId, Frame, History, Lsn, Table, TableId, Tip, Xid};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,11 @@ pub enum Request {
     /// active decoder of PostgreSQL, and answers [`Message::Ping`].
     Miscounts {
         tables: Vec<TableId>,
+        hops: u8,
+    },
+    /// How a replica's table [compares](freshet_types::comparison) with the source. It is passed on in the same way.
+    Compared {
+        verdict: Verdict,
         hops: u8,
     },
 }
@@ -138,8 +144,9 @@ pub enum Message {
         xid: Xid,
         frame: Frame,
     },
-    /// One more piece or chunk has been taken off the bulk lane.
-    Receipt,
+    /// One more piece or chunk has been taken off the bulk lane. With it comes the end of the follower's commit log,
+    /// unless that has no room for more.
+    Receipt(Option<Lsn>),
     /// From a decoder: how far it has room for more.
     Position(Lsn),
     /// The answer to [`Request::Position`].
@@ -198,7 +205,7 @@ impl Message {
             Message::Ping => "a ping",
             Message::Frame(_) => "a frame",
             Message::Chunk { .. } => "a chunk",
-            Message::Receipt => "a receipt",
+            Message::Receipt(_) => "a receipt",
             Message::Position(_) => "a position",
             Message::Manifest(_) => "a manifest",
             Message::Piece(_) => "a piece",

@@ -8,18 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_decoder::{Durability, OpenedFrame, Shell, Sorter};
+use freshet_decoder::{OpenedFrame, Shell, Sorter};
 use freshet_env::Env;
 use freshet_log::{Next, control};
 use freshet_stream::Stream;
 use freshet_translate::Catalog;
-use freshet_translate::catalog_patch::Note;
+use freshet_translate::catalog_patch::{self, Note};
 use freshet_translate::protections::Protections;
-use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
+use freshet_types::{DatabaseId, Fault, Frame, Located, Lsn, Record, RecoveryPoint, SourcePosition};
 use tokio::time::Instant;
 
 pub(super) use super::saved_catalog::CatalogVersion;
-use super::saved_catalog::SavedCatalog;
+use super::saved_catalog::{SavedCatalog, patch_in};
 use crate::session::Shown;
 
 const PROTECTIONS_FILE: &str = "protections";
@@ -35,7 +35,7 @@ struct CopyHold {
 
 pub(super) struct Files {
     env: Env,
-    saved: SavedCatalog,
+    saved: Arc<SavedCatalog>,
     protections_path: PathBuf,
     /// Those that we have written there.
     protections: Option<Protections>,
@@ -51,22 +51,23 @@ pub(super) struct Files {
 impl Files {
     /// `None` unless an earlier run left a stream that [is usable](Files::is_usable).
     pub fn open(shell: &Shell) -> Result<Option<Files>, Fault> {
-        let Some((stream, _)) = Stream::open(&shell.env, &shell.dir(), shell.stream_options())? else {
+        let Some((stream, saved_through)) = Stream::open_whole(&shell.env, &shell.dir(), shell.stream_options())?
+        else {
             return Ok(None);
         };
         let Some(frame) = last_frame(&stream)? else { return Ok(None) };
-        if source_position_ending(&frame).is_err() && !SavedCatalog::exists(&shell.env, &shell.dir())? {
+        let records = frame.records()?;
+        if source_position_ending(&records).is_err() && !SavedCatalog::exists(&shell.env, &shell.dir())? {
             return Err(Fault::Setup("this directory has followed a Freshet primary; give --data another".into()));
         }
-        let Some(saved) = SavedCatalog::open(&shell.env, &shell.dir(), stream.received())? else { return Ok(None) };
+        let digest = last_changes(&records).and_then(|changes| Note::of(changes)?.history_digest);
+        let saved = SavedCatalog::open(&shell.env, &shell.dir(), &stream, saved_through, digest)?;
+        let Some((saved, catalog)) = saved else { return Ok(None) };
         if stream.holdings().whole < stream.received() {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
-        let source_position = Some(source_position_ending(&frame)?);
-        let digest = last_changes(&frame)?.and_then(|changes| Note::of(&changes)?.history_digest);
-        digest.map_or(Ok(()), |digest| saved.check_is(digest))?;
-        let catalog = (Lsn::ZERO, saved.last.1.clone());
-        Ok(Some(Files { catalog, ..Files::assemble(shell, stream, saved, source_position) }))
+        let source_position = Some(source_position_ending(&records)?);
+        Ok(Some(Files::assemble(shell, stream, saved, (Lsn::ZERO, catalog), source_position)))
     }
 
     pub fn create(
@@ -76,15 +77,28 @@ impl Files {
         catalog: CatalogVersion,
     ) -> Result<Files, Fault> {
         let stream = Stream::create(&shell.env, &shell.dir(), shell.stream_options(), database, at)?;
-        let saved = SavedCatalog::create(&shell.env, &shell.dir(), catalog)?;
-        Ok(Files::assemble(shell, stream, saved, None))
+        let saved = SavedCatalog::create(&shell.env, &shell.dir(), &catalog, at.applied)?;
+        Ok(Files::assemble(shell, stream, saved, catalog, None))
     }
 
-    fn assemble(shell: &Shell, stream: Stream, saved: SavedCatalog, source_position: Option<SourcePosition>) -> Files {
-        let (env, catalog) = (shell.env.clone(), saved.last.clone());
+    fn assemble(
+        shell: &Shell,
+        stream: Stream,
+        saved: SavedCatalog,
+        catalog: CatalogVersion,
+        source_position: Option<SourcePosition>,
+    ) -> Files {
+        let (env, saved) = (shell.env.clone(), Arc::new(saved));
         // A partner may have gone on without the end of this log.
         stream.withhold();
-        let sorter = shell.offer(&stream, stream.received());
+        let sorter = shell.offer_replayed(&stream, stream.received(), {
+            let (saved, stream) = (saved.clone(), stream.clone());
+            move || {
+                // On a full disk the commit log keeps the patches, and the checkpoint must go on to make room.
+                saved.keep_up().or_else(Fault::unless_full_disk).unwrap_or_else(|fault| stream.fail(fault));
+                saved.saved_through()
+            }
+        });
         let protections_path = shell.options.data.join(PROTECTIONS_FILE);
         let (protections, copy_hold) = (None, None);
         let mut files =
@@ -155,23 +169,37 @@ impl Files {
     }
 
     /// On return the frames are durable. They bring `catalogs` into force, and end with `source_position`.
+    /// `on_written` is given their end once they can be read, which is before the sync.
     pub async fn append(
         &mut self,
         frames: Vec<OpenedFrame>,
         mut catalogs: Vec<CatalogVersion>,
         source_position: SourcePosition,
+        on_written: impl FnOnce(Lsn),
     ) -> Result<(), Fault> {
-        if !catalogs.is_empty() {
-            let (from, in_force) = self.catalog.clone();
-            self.saved.extend((from.max(self.stream.received()), in_force), &catalogs)?;
+        let (mut patches, mut left_out) = (Vec::new(), Vec::new());
+        for located in frames.iter().flat_map(|frame| &frame.records).filter(|_| !catalogs.is_empty()) {
+            match patch_in(located).filter(|_| located.end() > self.catalog.0) {
+                Some(patch) if catalog_patch::is_left_out(patch) => {
+                    left_out.push(catalogs.iter().find(|(from, _)| *from == located.end()).expect("it ends its frame"));
+                }
+                Some(patch) => patches.push((located.end(), Bytes::copy_from_slice(patch))),
+                None => {}
+            }
+        }
+        if !left_out.is_empty() {
+            self.saved.save(&left_out)?;
         }
         let latest = catalogs.last().unwrap_or(&self.catalog).1.clone();
         if self.protections.is_none() || !catalogs.is_empty() && latest.may_protect_otherwise(&self.catalog.1) {
             self.keep_protections(&latest)?;
         }
-        self.sorter.sort_opened(frames, Durability::Beforehand).await?;
+        let committed = self.sorter.sort_opened(frames).await?;
+        on_written(self.stream.received());
+        self.sorter.sync(committed).await?;
         let finished = self.catalog.1.finished_copy();
         self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
+        self.saved.note_durable((self.stream.received(), self.catalog.1.clone()), patches);
         self.hold_copy(finished);
         self.source_position = Some(source_position);
         Ok(())
@@ -185,17 +213,14 @@ fn read_protections(env: &Env, path: &Path) -> Result<Option<Protections>, Fault
     }
 }
 
-pub(super) fn source_position_ending(frame: &Frame) -> Result<SourcePosition, Fault> {
-    let source_position = last_changes(frame)?.and_then(|changes| SourcePosition::from_changes(&changes));
+pub(super) fn source_position_ending(records: &[Located]) -> Result<SourcePosition, Fault> {
+    let source_position = last_changes(records).and_then(SourcePosition::from_changes);
     source_position.ok_or_else(|| Fault::Inconsistent("the commit log does not end with a source position".into()))
 }
 
-/// The changes of the small commit that ends the frame, if one does.
-fn last_changes(frame: &Frame) -> Result<Option<Bytes>, Fault> {
-    Ok(match frame.records()?.pop().map(|located| located.record) {
-        Some(Record::Commit { changes, .. }) => Some(changes),
-        _ => None,
-    })
+/// The changes of the small commit that ends the records, if one does.
+fn last_changes(records: &[Located]) -> Option<&[u8]> {
+    if let Record::Commit { changes, .. } = &records.last()?.record { Some(changes) } else { None }
 }
 
 fn last_frame(stream: &Stream) -> Result<Option<Frame>, Fault> {

@@ -2,7 +2,7 @@
 //! follows that one's stream, and takes the slot once the source has let go of it.
 //!
 //! ```text
-//!   PostgreSQL ──slot──→ active decoder ──synced frames──→ standby decoder
+//!   PostgreSQL ──slot──→ active decoder ──written frames─→ standby decoder
 //!                              └───── released frames ─────┴─→ replicas
 //! ```
 //!
@@ -20,6 +20,7 @@ mod following;
 mod from_replicas;
 mod front_end;
 mod full_disk;
+mod hung_disk;
 mod matched_snapshot;
 mod partner;
 mod positions;
@@ -77,6 +78,8 @@ const SETUP_PAUSE_MAX: Duration = Duration::from_secs(600);
 const LIMIT_PERIOD: Duration = Duration::from_secs(5);
 /// A sender often waits for the source's standby. With this much lag, that is worth telling.
 const HELD_BACK_SECONDS: f64 = 3.0;
+/// After this much lag, migrations that keep replicas at one commit make the decoder unhealthy.
+const STUCK_SECONDS: f64 = 10.0;
 
 struct Node {
     shell: Shell,
@@ -94,9 +97,13 @@ struct Node {
     /// See [`rivals`].
     has_rival: AtomicBool,
     status: Arc<SessionStatus>,
+    /// When we began to store the frames of a session that we are storing now.
+    storing_since: Arc<Mutex<Option<Instant>>>,
     /// The id of our latest session's term.
     term: Mutex<Option<u64>>,
-    /// The end of the commit log, which is synced.
+    /// The end of the commit log.
+    written: watch::Sender<Lsn>,
+    /// How far that is synced, with the spools of its commits.
     synced: watch::Sender<Lsn>,
     /// The source's timeline there.
     timeline: Mutex<Option<u32>>,
@@ -154,7 +161,9 @@ pub fn start_decoder(
         hearsay: Mutex::default(),
         from_replicas: Mutex::default(),
         has_rival: AtomicBool::default(),
+        storing_since: Arc::default(),
         term: Mutex::default(),
+        written: watch::Sender::default(),
         synced: watch::Sender::default(),
         timeline: Mutex::default(),
         usable: Mutex::default(),
@@ -248,6 +257,15 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
+            Phase::Streaming
+                if self.status.are_replicas_stuck.load(Relaxed) && status.lag_seconds > Some(STUCK_SECONDS) =>
+            {
+                Some(
+                    "the source's catalog changes so often that it is known at no commit; \
+                 pause the migrations, or use --read wal if the server allows it"
+                        .into(),
+                )
+            }
             Phase::Streaming => self.status.late_standby.stoppage().or_else(|| self.status.slot.nears_servers_cap()),
         };
         status.duty = match &followed {
@@ -258,7 +276,8 @@ impl FrontEnd for Node {
         };
         status.disk.source_retained_bytes = followed.is_none().then(|| self.status.slot.retained_bytes.load(Relaxed));
         if followed.is_none() {
-            let tables = &self.released.borrow().catalog.tables;
+            // Every frame takes that lock, so the tables are not gone through under it.
+            let tables = self.released.borrow().catalog.tables.clone();
             let troubled = tables.values().filter(|table| table.state() != TableState::Streaming);
             status.mirror = self.status.mirror.lines();
             status.tables = troubled.map(|table| (table.schema.name(), table.state())).collect();
@@ -446,7 +465,7 @@ impl Node {
         catalogs: Vec<CatalogVersion>,
         source_position: SourcePosition,
     ) -> Result<(), Fault> {
-        files.append(frames, catalogs, source_position).await?;
+        files.append(frames, catalogs, source_position, |end| _ = self.written.send_replace(end)).await?;
         self.note_synced(files);
         Ok(())
     }
@@ -467,6 +486,7 @@ impl Node {
             self.status.checkpoints.note_reach(&self.shell.env, reach);
         }
         *self.timeline.lock() = files.source_position.map(|position| position.timeline);
+        self.written.send_if_modified(|written| std::mem::replace(written, end) != end);
         self.synced.send_replace(end);
     }
 

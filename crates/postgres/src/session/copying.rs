@@ -1,15 +1,19 @@
 //! Begins a stream, or begins it afresh: makes the publication and the slot, and lists the tables. It reads no row. Every
 //! table then awaits [its copy](super::table_copies), which runs beside the stream.
 
+use std::convert::Infallible;
 use std::pin::pin;
 
+use freshet_env::Priority;
 use freshet_translate::judge::Precedent;
+use freshet_translate::pgoutput::Oid;
 use freshet_translate::protections::kept_off_among;
 use freshet_translate::{Catalog, Sequencer};
 use freshet_types::Restart;
 use freshet_types::settings::DatabaseSettings;
 use futures::FutureExt;
 use futures::future::maybe_done;
+use tokio::sync::oneshot;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
@@ -17,15 +21,11 @@ use crate::catalog;
 use crate::catalog::poller::{CatalogPoller, Mailbox, PollerConnection};
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::Connection;
-use crate::copy::new_slot;
+use crate::copy::new_slot::{self, NEXT_XID};
 use crate::history::{self, landmark};
 use crate::slot::ownership::Witness;
 use crate::slot::{Slot, claim};
-use crate::{Interruption, Result, preflight, publication};
-
-/// SQL for the first id that no transaction has yet. A snapshot knows only the latest that has ended.
-const NEXT_XID: &str =
-    "SELECT to_json(next::text::int8 + age(next::xid)) FROM pg_snapshot_xmax(pg_current_snapshot()) AS next";
+use crate::{Interruption, Result, Source, preflight, publication};
 
 /// Leaves the sequencer at the start of a new slot, and returns a connection for the stream's poller.
 ///
@@ -87,20 +87,21 @@ pub(super) async fn begin(
     log.commit_catalog();
     outlet.send(log).await?;
     let witness = Witness::of(&log.catalog().choices);
-    // Its readings are not needed yet, but a table that loses its key must leave the publication at once.
-    let unread = Mailbox::default();
-    let polling = async {
-        let (connection, known) =
-            (PollerConnection::open(source, publication).await?, Catalog { publication, ..Catalog::default() });
-        let poller = CatalogPoller::start(source, connection, &known, &unread).await?;
-        unread.readings.lock().changes.clear();
-        poller.run().await
-    };
+    let (fail, failed) = oneshot::channel();
+    let polled = source.clone();
+    // It has a thread of its own, since either reading of a large catalog would leave the other's answer unread for too long.
+    let poller = session.env.spawn("first poller", Priority::Normal, async move {
+        let Err(interruption) = poll_unread(&polled, publication).await;
+        let _ = fail.send(interruption);
+        Ok(())
+    });
     let making = async {
-        tokio::select! {
+        let begun = tokio::select! {
             begun = make_slot(session, slot, log, outlet, settings) => begun,
-            Err(interruption) = polling => Err(interruption),
-        }
+            Ok(interruption) = failed => Err(interruption),
+        };
+        poller.stop().await;
+        begun
     };
     let (begun, next_connection) = tokio::join!(making, PollerConnection::open(source, publication));
     if let Err(Interruption::Setup(_)) = begun {
@@ -113,6 +114,15 @@ pub(super) async fn begin(
     next_connection
 }
 
+/// No reading is needed yet, but a table that loses its key must leave the publication at once.
+async fn poll_unread(source: &Source, publication: Oid) -> Result<Infallible> {
+    let (connection, unread) = (PollerConnection::open(source, publication).await?, Mailbox::default());
+    let poller =
+        CatalogPoller::start(source, connection, &Catalog { publication, ..Catalog::default() }, &unread).await?;
+    unread.readings.lock().changes.clear();
+    poller.run().await
+}
+
 async fn make_slot(
     Session { source, status, .. }: &Session,
     slot: &mut Slot<'_>,
@@ -121,11 +131,16 @@ async fn make_slot(
     settings: Option<DatabaseSettings>,
 ) -> Result<()> {
     *status.phase.lock() = Phase::AwaitingSlot;
+    let first_xid = if source.reads_wal() { None } else { Some(outlet.sql.ask(NEXT_XID).await?) };
     let start = outlet.meanwhile(log, new_slot::make(slot, source)).await??;
     let (mut sql, precedent) = (Connection::for_sql(&source.server).await?, Precedent::of(log.catalog()));
     let first_whole_xid = if source.reads_wal() { Some(sql.ask(NEXT_XID).await?) } else { None };
     catalog::begin(&mut sql).await?;
     let (schemas, overrides, rights) = catalog::schemas_and_overrides(&mut sql, source, &precedent).await?;
+    let making = match first_xid {
+        Some(first) => Some(new_slot::look_back(&mut sql, source, log.catalog().publication, first).await?),
+        None => None,
+    };
     drop(sql);
     let mut landmark = landmark::leave(&mut outlet.sql).await?;
     if landmark.fates.is_empty() {
@@ -135,6 +150,7 @@ async fn make_slot(
 
     info!(tables = schemas.len(), at = %start, "copying from the source");
     log.begin_copy_of_all(schemas);
+    making.inspect(|making| making.note(log));
     let catalog = log.catalog_mut();
     (catalog.is_whole, catalog.lineage, catalog.first_whole_xid) = (true, Some(lineage), first_whole_xid);
     catalog.kept_off_before.forget_columns();

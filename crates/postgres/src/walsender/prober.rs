@@ -6,12 +6,13 @@
 //! that has been inserted. The sender reads only what is flushed, so we flush what has been left for a while.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_env::Env;
 use freshet_translate::SourceSnapshot;
 use freshet_types::{Lsn, Timestamp};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 use tracing::warn;
@@ -55,6 +56,10 @@ pub(crate) struct Probe {
     pub time: Timestamp,
 }
 
+/// A prepared transaction has no process, and then no later one is named in its place.
+const OLDEST_PROCESS: &str = "SELECT to_json(coalesce(min(pid), 0)) FROM pg_stat_get_activity(NULL)
+                              WHERE backend_xid = pg_snapshot_xmin(pg_current_snapshot())::xid";
+
 /// What the source last said of the slot.
 #[derive(Default)]
 pub(crate) struct SlotStatus {
@@ -64,6 +69,8 @@ pub(crate) struct SlotStatus {
     pub restart: AtomicU64,
     /// The server's `max_slot_wal_keep_size`. Zero if that is not set, or not known yet.
     servers_cap_bytes: AtomicU64,
+    /// The server's process with the oldest open transaction, while that cap is near. Zero if none is known.
+    oldest_process: AtomicU32,
     /// It is confirmed no further, so that a second node can go on from it.
     pub confirmable: AtomicU64,
     /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
@@ -81,6 +88,8 @@ pub(crate) struct SlotStatus {
     pub standby_lag: watch::Sender<Option<StandbyLag>>,
     /// It was ours at some moment after this.
     held_at: watch::Sender<Option<Instant>>,
+    /// The same by [another connection](claim::show_life). It counts only beside `held_at`.
+    hold_extended_at: Mutex<Option<Instant>>,
     /// Somebody waits for a probe, which should come before its time.
     probe_wanted: Notify,
 }
@@ -96,9 +105,11 @@ impl SlotStatus {
     pub fn nears_servers_cap(&self) -> Option<String> {
         let (held_bytes, cap_bytes) = (self.retained_bytes.load(Relaxed), self.servers_cap_bytes.load(Relaxed));
         (cap_bytes > 0 && held_bytes > cap_bytes / 4 * 3).then(|| {
+            let process = Some(self.oldest_process.load(Relaxed)).filter(|&process| process != 0);
+            let whose = process.map(|process| format!(", that of process {process}")).unwrap_or_default();
             format!(
                 "our slot holds {} MB of WAL, and the source gives it up at {} MB, which costs a fresh copy; \
-                 end its oldest open transaction, or raise max_slot_wal_keep_size",
+                 end its oldest open transaction{whose}, or raise max_slot_wal_keep_size",
                 held_bytes / 1_000_000,
                 cap_bytes / 1_000_000
             )
@@ -107,7 +118,15 @@ impl SlotStatus {
 
     /// Whether it was ours so lately that the source cannot have given us up for silent since.
     pub fn is_held(&self) -> bool {
-        self.held_at.borrow().is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
+        let extended_at = *self.hold_extended_at.lock();
+        let held_at = self.held_at.borrow().map(|at| extended_at.map_or(at, |extended_at| extended_at.max(at)));
+        held_at.is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
+    }
+
+    /// Notes that the session's claim stood at some moment after `asked`. That begins no hold, nor
+    /// brings back one that is lost.
+    pub fn extend_hold(&self, asked: Instant) {
+        *self.hold_extended_at.lock() = Some(asked);
     }
 
     /// Whether it was ours at some later moment, and we were not named as a synchronous standby.
@@ -164,7 +183,10 @@ pub(crate) async fn run(
         }
         Ok(())
     };
-    Ok(tokio::try_join!(keep_probing(env, source, sql, probes, slot, holder, &marks), while_a_standby)?.0)
+    let senders = Senders::default();
+    let probing = keep_probing(env, source, sql, probes, slot, holder, (&marks, &senders));
+    let listing = async { Ok(senders.keep_listing(&source.server, &slot.standbys).await) };
+    Ok(tokio::try_join!(probing, while_a_standby, listing)?.0)
 }
 
 async fn keep_probing(
@@ -174,7 +196,7 @@ async fn keep_probing(
     probes: mpsc::Sender<Probe>,
     slot: &SlotStatus,
     holder: Option<u32>,
-    marks: &Marks,
+    (marks, senders): (&Marks, &Senders),
 ) -> Result<Infallible> {
     let segment_bytes = wal::segment_bytes(&mut sql).await?;
     let has_idle_timeout = "SELECT to_json(current_setting('idle_replication_slot_timeout', true) IS NOT NULL)";
@@ -182,13 +204,12 @@ async fn keep_probing(
     let prepare = format!(
         "PREPARE probe AS
          SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
-                                 CASE WHEN active_pid = {holder} THEN true
-                                      ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END,
+                                 {is_held},
                                  {SNAPSHOT}, {IS_NAMED_AS_STANDBY})
          FROM (SELECT {flushed} AS lsn OFFSET 0) AS flushed LEFT JOIN pg_replication_slots ON slot_name = {name}",
         inserted = wal::INSERTED,
         flushed = wal::FLUSHED,
-        holder = holder.unwrap_or(0),
+        is_held = claim::is_held_by(holder.unwrap_or(0)),
         name = slot::name_in_sql(source, source.front_end()),
     );
     in_time(sql.set_up(&prepare)).await?;
@@ -196,7 +217,7 @@ async fn keep_probing(
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     let mut warned_at: Option<Instant> = None;
     let (mut sender_seen_at, mut flushed_then, mut busy_looks) = (Instant::now(), Lsn::ZERO, 0);
-    let (mut senders, lists_standbys) = (Senders::default(), holder.is_some() && source.server.hosts().len() == 1);
+    let lists_standbys = holder.is_some() && source.server.hosts().len() == 1;
     if lists_standbys {
         senders.find(&mut sql, &slot.standbys).await?;
     }
@@ -232,6 +253,8 @@ async fn keep_probing(
                 sql.ask(&format!("SELECT json_build_array(EXISTS (SELECT FROM {waiting}), {cap})")).await?;
             slot.is_held_back.store(is_held_back, Relaxed);
             slot.servers_cap_bytes.store(cap_bytes, Relaxed);
+            let process = if slot.nears_servers_cap().is_some() { sql.ask(OLDEST_PROCESS).await? } else { 0 };
+            slot.oldest_process.store(process, Relaxed);
             if lists_standbys {
                 senders.find(&mut sql, &slot.standbys).await?;
             }
@@ -265,7 +288,7 @@ async fn keep_probing(
             tokio::select! {
                 () = sleep_until(until) => break,
                 () = slot.probe_wanted.notified() => {}
-                () = slot.standbys.wanted.notified() => {
+                () = slot.standbys.wanted.notified(), if !senders.are_listed_apart() => {
                     senders.list(&mut sql, &slot.standbys).await?;
                     continue;
                 }

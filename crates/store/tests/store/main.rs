@@ -1,5 +1,6 @@
 //! The store through its public face, on both engines.
 
+mod amid_folds;
 mod balances;
 mod copies;
 mod counted;
@@ -15,6 +16,7 @@ mod races;
 mod reading;
 mod recovery;
 mod rig;
+mod right_of_way;
 mod scale;
 mod segments;
 mod zones;

@@ -10,6 +10,7 @@
 //! be kept. A session that ends loses only the latter.
 
 mod background;
+mod comparing;
 mod pace;
 mod piece;
 mod queue;
@@ -20,6 +21,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use background::Background;
+use comparing::Comparing;
 use freshet_net::status::CopyProgress;
 use freshet_translate::Translator;
 use freshet_translate::copies::Extent;
@@ -57,6 +59,7 @@ pub(super) struct TableCopies<'a> {
     queue: Queue,
     pieces: VecDeque<Piece>,
     background: Background,
+    comparing: Comparing,
     /// Tables whose one snapshot has been kept. Each is whole once no transaction holds rows for it.
     ending: BTreeMap<Oid, Member>,
     /// Since when each table has had only failures.
@@ -67,6 +70,8 @@ pub(super) struct TableCopies<'a> {
     spare: Option<Connection>,
     /// Something has happened after which another piece might start, or the copy of all end.
     has_news: bool,
+    /// A copy has failed since the last [`TableCopies::tend`], perhaps for lack of a connection.
+    needs_connections: bool,
     /// When a piece last got further.
     moved_at: Instant,
 }
@@ -83,11 +88,13 @@ impl<'a> TableCopies<'a> {
             queue: Queue::new(),
             pieces,
             background: Background::default(),
+            comparing: Comparing::default(),
             ending,
             troubled,
             idle,
             spare: None,
             has_news: true,
+            needs_connections: false,
             moved_at: Instant::now(),
         }
     }
@@ -146,6 +153,7 @@ impl<'a> TableCopies<'a> {
                 }
             }
             Err(why) => {
+                self.needs_connections = true;
                 for oid in Vec::from_iter(piece.members.keys().copied()) {
                     self.fail(place, oid, Failure::Passing(why.to_string()), translator);
                 }
@@ -191,6 +199,8 @@ impl<'a> TableCopies<'a> {
             translator.log.try_to_finish_copy_of_all();
         }
         self.tend_count(translator).await;
+        self.tend_comparison(translator, sql).await?;
+        self.needs_connections = false;
         let catalog = translator.log.catalog();
         if catalog.copy_of_all.is_some() {
             if self.pieces.iter().any(|piece| piece.kept_at.is_some() && piece.failure.is_none()) {
@@ -305,6 +315,12 @@ impl<'a> TableCopies<'a> {
         self.queue.awaited.clone()
     }
 
+    /// Whether a count or a comparison may begin. Neither waits for batches of small tables, which may never pause.
+    fn may_scan_in_background(&self, translator: &Translator) -> bool {
+        let is_scanning = self.background.is_under_way() || self.comparing.is_under_way();
+        !is_scanning && self.large_readers() == 0 && translator.log.catalog().copy_of_all.is_none()
+    }
+
     fn readings(&self) -> impl Iterator<Item = &Reading> {
         self.pieces.iter().filter_map(|piece| piece.reading.as_ref())
     }
@@ -345,6 +361,7 @@ impl<'a> TableCopies<'a> {
                         self.read_at(held, vec![target], Some(readers))
                     }
                     Err(why) => {
+                        self.needs_connections = true;
                         self.queue.put_off(oid, RETRY_PAUSE_MIN);
                         let Translator { log, tables, .. } = translator;
                         return tables.note_setback(log, oid, format!("a part of its copy failed: {why}"));
@@ -367,6 +384,7 @@ impl<'a> TableCopies<'a> {
         let (held, snapshot) = match self.take_snapshot().await {
             Ok(taken) => taken,
             Err(why) => {
+                self.needs_connections = true;
                 for &(oid, _) in tables {
                     self.queue.put_off(oid, queue::PAUSE_MAX);
                     translator.tables.begin_again(&mut translator.log, oid, format!("the last copy failed: {why}"));

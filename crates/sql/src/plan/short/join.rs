@@ -1,33 +1,31 @@
 //! Runs the nested loops of one SELECT.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::mem::take;
 use std::ops::Range;
-use std::vec;
+use std::{slice, vec};
 
+use freshet_types::SqlResult;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
-use freshet_types::{SqlResult, Table};
 use freshet_value::array::Array;
 
+use super::kept::{JoinKeys, Kept, KeptRow, Row, with_keys};
+use super::key::{Fields, Key};
 use super::loops::{Arm, Feed, Step, Wanted};
-use super::partition_rows::{MemberRow, PartitionRows};
+use super::partition_rows::PartitionRows;
 use super::reader::Reader;
-use super::run::{Fields, Key, Nest, Run, Visit};
+use super::run::{Nest, Run, Visit};
+use crate::placement::note_work;
 use crate::plan::tree::Source;
 use crate::scalar::Expr;
 
 /// One pass over what feeds a loop.
 enum Rows<'a> {
-    Table(Reader<'a>, &'a Table),
+    Table(Reader<'a>),
     Partitions(PartitionRows<'a>),
     Listed(vec::IntoIter<Fields<'a>>),
-}
-
-#[derive(Clone, Copy)]
-enum Row<'a> {
-    Encoded(&'a [u8], &'a Table),
-    OfMember(MemberRow<'a>),
-    Decoded(Fields<'a>),
+    Kept(slice::Iter<'a, KeptRow<'a>>),
 }
 
 impl<'a> Run<'a> {
@@ -39,6 +37,20 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// The same, but each is visited once for each element of the query's [sets](crate::plan::tree::Unnested).
+    pub fn each_unnested_row(&mut self, nest: Nest<'a>, visit: Visit<'_, 'a>) -> SqlResult<()> {
+        let sets = &nest.query.unnested;
+        self.each_row(nest, &mut |run| {
+            for elements in run.rows_of_arrays(sets.iter().map(|set| &set.array))? {
+                sets.iter().zip(elements).for_each(|(set, element)| run.row[set.slot] = *element);
+                if !visit(run)? {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+    }
+
     /// Runs the first of `steps`, with the others within it. Returns whether more rows are wanted.
     #[inline]
     fn join(&mut self, nest: Nest<'a>, steps: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
@@ -47,16 +59,24 @@ impl<'a> Run<'a> {
 
     fn run_loop(&mut self, nest: Nest<'a>, step: &'a Step, inner: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
         let joined = &nest.query.tables[step.table];
-        let (mut rows, mut ahead) = (self.open(nest, step)?, Vec::new());
-        if !nest.stops_early && !inner.is_empty() {
+        let passed = step.kept_by.as_ref().and_then(|_| self.passed.iter().position(|it| std::ptr::eq(it.0, step)));
+        let mut rows = match step.kept_by.as_ref().zip(passed) {
+            Some((keys, passed)) => Rows::Kept(self.kept_rows(keys, passed)?.iter()),
+            None => self.open(nest, step)?,
+        };
+        let mut ahead = Vec::new();
+        if !nest.stops_early && inner.iter().any(|step| step.kept_by.is_none()) {
             // Counting the rows is far cheaper than finding out by a lookup for each that they are too many.
             while let Some(row) = self.next_row(&mut rows)? {
                 ahead.push(row);
+                self.expect_lookups(ahead.len());
                 self.budget.lookups.check(ahead.len())?;
             }
         }
         let (mut ahead, mut has_match) = (ahead.into_iter(), false);
+        let mut seen = (step.kept_by.is_some() && passed.is_none()).then(Vec::new);
         while let Some(row) = ahead.next().map_or_else(|| self.next_row(&mut rows), |row| Ok(Some(row)))? {
+            seen.iter_mut().for_each(|seen| seen.push(row));
             self.fill_slots(step, row)?;
             if !self.all_hold(&joined.on)? {
                 continue;
@@ -65,18 +85,50 @@ impl<'a> Run<'a> {
             if !self.all_hold(&step.conditions)? {
                 continue;
             }
-            if let (Rows::Table(reader, _), true) = (&mut rows, nest.loops.only_counts) {
+            if let (Rows::Table(reader), true) = (&mut rows, nest.loops.only_counts) {
                 self.count_ahead(reader)?;
             }
             if !self.join(nest, inner, visit)? {
                 return Ok(false);
             }
         }
+        if let Some(seen) = seen.filter(|_| !matches!(&rows, Rows::Partitions(it) if it.reads_slots())) {
+            self.budget.bytes.spend(size_of_val(&seen[..]))?;
+            self.passed.push((step, Kept::Passed(seen)));
+        }
         if has_match || !joined.is_left_joined {
             return Ok(true);
         }
         self.row[step.slots.clone()].fill(Field::Null);
         Ok(!self.all_hold(&step.conditions)? || self.join(nest, inner, visit)?)
+    }
+
+    /// The rows that may join those in the slots, of the loop at this place among those that have [passed](Run::passed).
+    fn kept_rows(&mut self, keys: &'a JoinKeys, passed: usize) -> SqlResult<&'a [KeptRow<'a>]> {
+        let sorted = match &mut self.passed[passed] {
+            (_, Kept::Sorted(sorted)) => *sorted,
+            (step, Kept::Passed(rows)) => {
+                let (step, rows) = (*step, take(rows));
+                let sorted = self.sorted_rows(step, rows, &keys.own)?;
+                self.passed[passed].1 = Kept::Sorted(sorted);
+                sorted
+            }
+        };
+        Ok(with_keys(sorted, self.fields(keys.sought.iter())?))
+    }
+
+    /// A loop's rows in the order of their `keys`. A row in which one is NULL joins nothing, and is left out.
+    fn sorted_rows(&mut self, step: &Step, rows: Vec<Row<'a>>, keys: &'a [Expr]) -> SqlResult<&'a [KeptRow<'a>]> {
+        self.budget.bytes.spend(rows.len() * size_of::<KeptRow>())?;
+        let mut kept = Vec::with_capacity(rows.len());
+        for row in rows {
+            self.pay_for_visit()?;
+            self.fill_slots(step, row)?;
+            let keys = self.fields(keys.iter())?;
+            kept.extend((!keys.contains(&Field::Null)).then_some((keys, row)));
+        }
+        kept.sort_by_key(|&(keys, _)| Key(keys));
+        Ok(self.arena.alloc_slice_copy(&kept))
     }
 
     fn open(&mut self, nest: Nest<'a>, step: &'a Step) -> SqlResult<Rows<'a>> {
@@ -90,7 +142,7 @@ impl<'a> Run<'a> {
                     reader.expected_rows =
                         wanted.saturating_add(if step.conditions.len() > 1 { 4 + wanted / 4 } else { 1 });
                 }
-                return Ok(Rows::Table(reader, &way.table));
+                return Ok(Rows::Table(reader));
             }
             (Feed::Partitions(plan), _) => return PartitionRows::open(plan, self).map(Rows::Partitions),
             (Feed::Queries(arms), Source::Recursion { last_row, distinct, .. }) => {
@@ -98,7 +150,7 @@ impl<'a> Run<'a> {
             }
             (Feed::Queries(arms), _) => self.rows_of_arms(arms, nest.rows_max)?,
             (_, Source::Values(rows)) => rows.iter().map(|row| self.fields(row.iter())).collect::<SqlResult<_>>()?,
-            (_, Source::Arrays(arrays)) => self.rows_of_arrays(arrays)?,
+            (_, Source::Arrays(arrays)) => self.rows_of_arrays(arrays.iter())?,
             _ => unreachable!("nothing else is computed"),
         };
         Ok(Rows::Listed(listed.into_iter()))
@@ -143,10 +195,10 @@ impl<'a> Run<'a> {
     }
 
     /// The elements of `arrays` side by side, and then their number. A shorter array goes on with NULLs.
-    fn rows_of_arrays(&mut self, arrays: &'a [Expr]) -> SqlResult<Vec<Fields<'a>>> {
+    fn rows_of_arrays(&mut self, arrays: impl ExactSizeIterator<Item = &'a Expr>) -> SqlResult<Vec<Fields<'a>>> {
         let elements =
             |&array| if let Field::Null = array { Ok(Vec::new()) } else { Ok(Array::decode(array)?.elements) };
-        let columns: Vec<_> = self.fields(arrays.iter())?.iter().map(elements).collect::<SqlResult<_>>()?;
+        let columns: Vec<_> = self.fields(arrays)?.iter().map(elements).collect::<SqlResult<_>>()?;
         let row = |place: usize| {
             let fields = self.new_fields(columns.len() + 1)?;
             let cells = columns.iter().map(|column| column.get(place).copied().unwrap_or(Field::Null));
@@ -158,14 +210,18 @@ impl<'a> Run<'a> {
 
     fn next_row(&mut self, rows: &mut Rows<'a>) -> SqlResult<Option<Row<'a>>> {
         Ok(match rows {
-            Rows::Table(reader, table) => self.next_of(reader)?.map(|row| Row::Encoded(row, table)),
+            Rows::Table(reader) => self.next_of(reader)?.map(|row| Row::Encoded(row, &reader.way.table)),
             Rows::Partitions(rows) => rows.next(self)?.map(Row::OfMember),
-            Rows::Listed(rows) => {
-                self.planning.context.interrupt.check()?;
-                self.budget.comparisons.spend(1)?;
-                rows.next().map(Row::Decoded)
-            }
+            Rows::Listed(rows) => self.pay_for_visit().map(|()| rows.next().map(Row::Decoded))?,
+            Rows::Kept(rows) => self.pay_for_visit().map(|()| rows.next().map(|&(_, row)| row))?,
         })
+    }
+
+    /// For a row that is in memory already.
+    fn pay_for_visit(&mut self) -> SqlResult<()> {
+        note_work(1);
+        self.planning.context.interrupt.check()?;
+        self.budget.comparisons.spend(1)
     }
 
     fn fill_slots(&mut self, step: &Step, row: Row<'a>) -> SqlResult<()> {

@@ -11,7 +11,7 @@
 //! That is done after an error too. The loops may ask a condition or a subquery of a row that
 //! PostgreSQL would not have asked it of, and such an error must not be the statement's.
 //!
-//! Nothing volatile is taken, since it could then be evaluated twice.
+//! Nothing that has an effect is taken, since it could then be evaluated twice.
 
 mod arms;
 mod budget;
@@ -21,7 +21,10 @@ mod fetch;
 mod groups;
 mod invariants;
 mod join;
+mod kept;
+mod key;
 mod loops;
+mod orders;
 mod partition_rows;
 mod partitions;
 mod path;
@@ -51,6 +54,8 @@ use crate::scalar::{Expr, Scope};
 pub struct ShortPlan {
     tree: Tree,
     loops: Loops,
+    /// What a run [may take](orders) in their place.
+    other_orders: Vec<Loops>,
     /// The loops of each of the tree's subqueries.
     subqueries: Vec<Loops>,
     /// Whether the query, as it was written, reads one stored table and nothing else.
@@ -73,7 +78,13 @@ pub enum RowPlan {
 
 impl ShortPlan {
     /// Fails if some table could only be searched.
-    pub fn new(mut tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
+    pub fn new(tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
+        let plan = ShortPlan::likeliest(tree, planning)?;
+        Ok(ShortPlan { other_orders: orders::other_orders(&plan.tree, &plan.loops, planning), ..plan })
+    }
+
+    /// The best plan for typical values.
+    fn likeliest(mut tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
         let reads_one_row = |step: &Step| matches!(&step.feed, Feed::Queries(arms) if arms[0].loops.needs_one_row);
         if let Some(Ok(apart)) = tree.with_extremes_apart().map(|tree| ShortPlan::of(tree, false, planning))
             && apart.loops.steps.iter().all(reads_one_row)
@@ -83,7 +94,8 @@ impl ShortPlan {
         // A streamed table's slots must be the numbers of its columns, and an unused WITH query takes the first.
         let is_one_table =
             matches!(&tree.query.tables[..], [Joined { source: Source::Table(_), slots, .. }] if slots.start == 0);
-        if is_one_table && tree.subqueries.is_empty() && tree.query.distinct.is_none() && tree.query.windows.is_empty()
+        let Query { distinct, windows, unnested, .. } = &tree.query;
+        if is_one_table && tree.subqueries.is_empty() && distinct.is_none() && windows.is_empty() && unnested.is_empty()
         {
             return ShortPlan::of(tree, true, planning);
         }
@@ -103,7 +115,14 @@ impl ShortPlan {
         let wanted = |subquery: &Subquery| if let Usage::Exists = subquery.usage { Wanted::One } else { Wanted::All };
         let subqueries =
             tree.subqueries.iter().map(|it| planner.loops(&it.query, wanted(it))).collect::<SqlResult<_>>()?;
-        Ok(ShortPlan { tree, loops, subqueries, is_one_table, invariants: Invariants::default() })
+        Ok(ShortPlan {
+            tree,
+            loops,
+            other_orders: Vec::new(),
+            subqueries,
+            is_one_table,
+            invariants: Invariants::default(),
+        })
     }
 
     /// About how many rows a run reads.

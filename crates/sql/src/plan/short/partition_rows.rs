@@ -12,12 +12,18 @@ use freshet_types::wire::Cursor;
 use freshet_types::{KeyRange, SqlResult, Table, TableId};
 use rustc_hash::FxHashSet;
 
+use super::budget::too_long;
+use super::kept::MemberRow;
+use super::key::Fields;
 use super::partitions::{OwnRows, Partitions};
 use super::reader::Reader;
-use super::run::{Fields, Run, compare_rows};
+use super::run::{Run, compare_rows};
 use crate::hierarchy::descendant;
 use crate::memory::Tally;
 use crate::plan::access::Keys;
+
+/// In one merge. Each holds pages that no pool counts.
+const OPEN_READERS_MAX: usize = 128;
 
 /// One pass over a hierarchy.
 pub struct PartitionRows<'a> {
@@ -29,13 +35,7 @@ struct Pass<'a> {
     plan: &'a Partitions,
     /// The heirs that have been opened. One may have several parents, as a partition cannot.
     heirs: FxHashSet<TableId>,
-}
-
-/// An encoded row of some member.
-#[derive(Clone, Copy)]
-pub struct MemberRow<'a> {
-    bytes: &'a [u8],
-    member: &'a OwnRows,
+    reads_slots: bool,
 }
 
 enum Stream<'a> {
@@ -48,6 +48,8 @@ enum Stream<'a> {
         is_backward: bool,
         current: Option<Box<Stream<'a>>>,
     },
+    /// One that a merge has had no room to keep open.
+    Closed,
     /// The last comes first.
     InTurn(Vec<Stream<'a>>),
     /// `heads` are in the reverse of the wanted order. `behind` have yet to be asked for their next row.
@@ -67,7 +69,7 @@ struct Head<'a> {
 impl<'a> PartitionRows<'a> {
     /// Finds the parent as the run's snapshot has it, and prunes its partitions.
     pub fn open(plan: &'a Partitions, run: &mut Run<'a>) -> SqlResult<PartitionRows<'a>> {
-        let mut pass = Pass { plan, heirs: FxHashSet::default() };
+        let mut pass = Pass { plan, heirs: FxHashSet::default(), reads_slots: false };
         let root = pass.open(descendant(&plan.parent, &plan.parent.name, run.planning.view)?, run)?;
         Ok(PartitionRows { pass, root })
     }
@@ -75,6 +77,11 @@ impl<'a> PartitionRows<'a> {
     /// The next row. Finding it may leave others' values in the parent's slots.
     pub fn next(&mut self, run: &mut Run<'a>) -> SqlResult<Option<MemberRow<'a>>> {
         self.pass.next(&mut self.root, run)
+    }
+
+    /// Whether any member so far has been pruned or searched by the values in slots. If none has, every pass is alike.
+    pub fn reads_slots(&self) -> bool {
+        self.pass.reads_slots
     }
 }
 
@@ -96,6 +103,7 @@ impl<'a> Pass<'a> {
     fn open(&mut self, table: Arc<Table>, run: &mut Run<'a>) -> SqlResult<Stream<'a>> {
         run.budget.open_partition()?;
         let member = &**run.members.alloc(self.plan.member(&table, run.planning)?);
+        self.reads_slots |= member.reads_slots();
         let mut streams = Vec::from_iter(member.own_rows.as_ref().map(|own| self.open_own(own, run)).transpose()?);
         if !table.children.is_empty() {
             let mut chosen = match table.partitioning.as_ref().zip(member.pruning.as_ref()) {
@@ -151,6 +159,7 @@ impl<'a> Pass<'a> {
         match stream {
             Stream::Own(reader, member) => Ok(run.next_of(reader)?.map(|bytes| MemberRow { bytes, member })),
             Stream::Sorted(rows) => Ok(rows.next()),
+            Stream::Closed => Err(too_long()),
             Stream::Children { parent, chosen, is_backward, current } => loop {
                 if let Some(row) = current.as_mut().map_or(Ok(None), |current| self.next(current, run))? {
                     return Ok(Some(row));
@@ -171,7 +180,10 @@ impl<'a> Pass<'a> {
                     let keys = self.keys(row, run)?;
                     let place = heads.partition_point(|head| compare_rows(&self.plan.order, head.keys, keys).is_ge());
                     heads.insert(place, Head { keys, row, rest });
-                    run.budget.check_open_readers(heads.len())?;
+                    // A LIMIT is likely to end the merge before it comes to a row that so many precede.
+                    if let Some(last) = heads.len().checked_sub(OPEN_READERS_MAX + 1) {
+                        heads[last.min(place)].rest = Stream::Closed;
+                    }
                 }
                 let Some(Head { row, rest, .. }) = heads.pop() else { return Ok(None) };
                 behind.push(rest);

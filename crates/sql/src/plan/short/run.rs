@@ -14,12 +14,14 @@ use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{SqlResult, Value};
 use freshet_value::array::stored_list;
-use freshet_value::compare::compare;
 use typed_arena::Arena;
 
 use super::ShortPlan;
 use super::budget::Budget;
-use super::loops::Loops;
+use super::kept::Kept;
+use super::key::{Fields, Key};
+use super::loops::{Loops, Step};
+use super::orders::cheapest;
 use super::partitions::Member;
 use super::reader::{Reader, Store};
 use super::way::{Planning, Way};
@@ -36,8 +38,6 @@ const FIRST_ARENA_BYTES: usize = 4000;
 /// About what a number or a time takes in a reply.
 const WRITTEN_FIELD_BYTES: usize = 16;
 
-pub type Fields<'a> = &'a [Field<'a>];
-
 /// Is told that the slots hold another row, and says whether it wants more.
 pub type Visit<'v, 'a> = &'v mut dyn FnMut(&mut Run<'a>) -> SqlResult<bool>;
 
@@ -46,10 +46,12 @@ pub struct Run<'a> {
     store: Store<'a>,
     /// All but the row.
     scope: Scope<'a>,
-    arena: &'a Bump,
+    pub arena: &'a Bump,
     pub row: Vec<Field<'a>>,
     /// The rows of each query so far that reads no outer slot.
     kept: Vec<(&'a Query, &'a [Fields<'a>])>,
+    /// The loops whose rows [can be kept](super::kept) and have been read to their end.
+    pub passed: Vec<(&'a Step, Kept<'a>)>,
     /// For the partitions, which are planned as the run comes to them.
     pub planning: Planning<'a>,
     /// Keeps those plans for as long as they may be read by.
@@ -58,6 +60,7 @@ pub struct Run<'a> {
     pub counted_ahead: u64,
     scratch: Vec<u8>,
     pub budget: Budget,
+    has_raised_budget: bool,
 }
 
 /// One SELECT's loops, as they are being run.
@@ -78,9 +81,6 @@ struct Gathered<'a> {
     /// If the outputs are deferred, the slots that they will be made of.
     outputs: Fields<'a>,
 }
-
-/// Values in the form in which they are compared. NULLs are equal, as for GROUP BY and DISTINCT.
-pub struct Key<'a>(pub Fields<'a>);
 
 /// What has become of a run's rows.
 pub enum Answered {
@@ -109,13 +109,15 @@ pub fn all_rows(
         arena: &arena,
         row: vec![Field::Null; plan.tree.slots.len()],
         kept: Vec::new(),
+        passed: Vec::new(),
         planning: Planning { context: scope.context, view: &**view },
         members: &members,
         counted_ahead: 0,
         scratch: Vec::new(),
         budget,
+        has_raised_budget: false,
     };
-    let rows = run.select(&plan.tree.query, &plan.loops, usize::MAX)?;
+    let rows = run.select(&plan.tree.query, cheapest(&plan.loops, &plan.other_orders, &**view, scope), usize::MAX)?;
     if is_small(&rows)
         && let Some(sent) = offer(&rows)
     {
@@ -183,8 +185,9 @@ impl<'a> Run<'a> {
             Ok(loops.sorts || rows.len() < end)
         };
         match &query.grouping {
+            _ if !query.windows.is_empty() => self.each_windowed_row(nest, &mut output)?,
             Some(grouping) => self.each_group(nest, grouping, &mut output)?,
-            None if query.gathers() => self.each_windowed_row(nest, &mut output)?,
+            None if !query.unnested.is_empty() => self.each_unnested_row(nest, &mut output)?,
             None => self.each_row(nest, &mut output)?,
         }
         if loops.sorts {
@@ -208,7 +211,17 @@ impl<'a> Run<'a> {
 
     /// Begins to read one table, by the values that the slots have now.
     pub fn open_reader(&mut self, way: &'a Way) -> SqlResult<Reader<'a>> {
+        self.expect_lookups(1);
         Reader::open(way, &self.row, &mut self.store, &mut self.budget)
+    }
+
+    /// If the budget has too few left, raises it to about what a report would spend on scanning the plan's tables.
+    pub fn expect_lookups(&mut self, count: usize) {
+        if self.budget.lookups.check(count).is_err() && !std::mem::replace(&mut self.has_raised_budget, true) {
+            for loops in self.plan.subqueries.iter().chain([&self.plan.loops]) {
+                loops.each_table(&mut |table| self.store.raise_budget(table, &mut self.budget));
+            }
+        }
     }
 
     /// The next encoded row of `reader`.
@@ -366,24 +379,3 @@ pub fn compare_rows(order: &[SortKey], left: Fields<'_>, right: Fields<'_>) -> O
     let mut orders = order.iter().zip(left.iter().zip(right)).map(|(key, (left, right))| key.compare(*left, *right));
     orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
 }
-
-impl Ord for Key<'_> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        let mut orders = self.0.iter().zip(other.0).map(|(left, right)| compare(*left, *right));
-        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
-    }
-}
-
-impl PartialOrd for Key<'_> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Key<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Key<'_> {}

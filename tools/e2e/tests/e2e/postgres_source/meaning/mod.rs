@@ -4,6 +4,7 @@
 //! replica must give the same rows in the same order. A line that begins with `?` may be refused instead. `PG_BIN` chooses
 //! the older of the two sources, so any version can be tried.
 
+mod awkward_reads;
 mod functions;
 mod indexes;
 mod inverted;
@@ -80,8 +81,6 @@ impl Pair {
 
     async fn plan(&self, query: &str) -> String {
         let replica = self.trio.catch_up(&self.trio.replica).await;
-        // A statement that meets a copy as it ends may be planned as a report.
-        self.trio.replica.wait_until("has stored its copies", |status| status.tables.copying == 0).await;
         try_sql(&replica, &format!("EXPLAIN {query}")).await.unwrap().join("\n")
     }
 }
