@@ -117,7 +117,7 @@ Its host took 57% of its time all night, and it was also the last to report on t
 - Typical lag was 19 to 22 ms at home, 106 to 130 ms at 60 ms, and 124 to 128 ms at 80 ms. The standby's was 5 ms.
 - The source was 63% busy, decoders 29 to 33%, and replicas 26 to 48%. The rest was mostly idle, but on replica 8. No machine waited for its disk for more than 7% of the time.
 - In the minute after the 300 commits no report took over 1.0 s.
-- A decoder's memory peaked at 163 MB, and a replica's at 1,284 MB. No node crashed. The totals, the sums and `freshet verify` agreed as in run 1.
+- A decoder's memory peaked at 163 MB, and a replica's at 1,378 MB. No node crashed. The totals, the sums and `freshet verify` agreed as in run 1.
 - **One lead is open.** Nine seconds after the first takeover, the slot moved on without 16 of the resumed jobs, since they had no bookmark. It then held under 1 GB of its 5.
   No harm followed, but a reconnection just then would have cost a copy of their table. The cause was not traced.
 
