@@ -774,6 +774,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A side connection that dropped ended the stream, and a proxy's timeout restarted the first copy for ever](idle-connection-ends-the-stream.md)
 - Fixed: [From 18, `idle_replication_slot_timeout` invalidated the slot during the first copy, for ever](idle-slot-timeout-restarts-the-first-copy.md)
 - Fixed: [A harmless index on a function of a JSON field sets its table aside](index-on-a-field-sets-its-table-aside.md)
+- Fixed: [An index that did not fit stopped a replica, even once it was dropped](index-that-does-not-fit-stops-a-replica.md)
 - Fixed: [Indexing a deleted row hung queries for good](indexing-a-deleted-row-hangs-queries-for-good.md)
 - Fixed: [A table is copied for ever if a function in its index needs the search path](indexs-function-without-a-path-is-copied-for-ever.md)
 - Fixed: [A job in tiny runs stood still for minutes on a busy machine](job-starves-on-an-overloaded-machine.md)
