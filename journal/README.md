@@ -191,6 +191,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [750](750-arrays-in-loops.md) Arrays in loops
 - [850](850-more-of-a-page-by-row.md) More of a page by row
 - [851](851-wide-rows-and-repeated-loops.md) Wide rows, and loops that repeat
+- [852](852-what-short-reads-still-cost.md) What short reads still cost
 
 ## Memory
 

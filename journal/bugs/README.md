@@ -736,6 +736,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A cancelled window goes on computing, and holds up other users' reports](cancelled-report-blocks-the-next.md)
 - Fixed: [A query of the catalog with a helper starved beside DDL](catalog-query-with-a-helper-starves-beside-ddl.md)
 - Fixed: [Certificates that were made as PostgreSQL's manual says were refused](certificates-of-the-manual-are-refused.md)
+- Fixed: [A chain of windows overflowed the first planner's stack](chain-of-windows-overflows-the-first-planner.md)
 - Fixed: [A session that chained its transactions never learned of a new collation](chained-session-misses-a-new-collation.md)
 - Fixed: [Over a slow link, `source check` failed on a large catalog](check-fails-over-a-slow-link.md)
 - Fixed: [`source check` passed a pooler that takes a replication connection for an ordinary one](check-passes-a-pooler-without-replication.md)
