@@ -325,6 +325,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [811](811-a-first-copy-of-50000-tables.md) A first copy of 50,000 tables
 - [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
 - [821](821-whole-transactions-for-a-starving-table.md) Whole transactions for a table that starves
+- [822](822-what-pgoutput-leaves-no-way-around.md) What `pgoutput` leaves no way around
 - [840](840-one-sync-for-a-commit.md) One sync for a commit
 - [841](841-what-a-commit-costs-the-nodes.md) What a commit costs the nodes, and what limits a drain
 - [860](860-the-night-behind-postgresql.md) The whole night behind PostgreSQL, on separate machines

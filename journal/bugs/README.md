@@ -670,6 +670,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [An identity that `--set-replica-identity` chose fails a later `DROP NOT NULL`](chosen-identity-fails-a-later-drop-not-null.md)
 - **Open:** [An identity that `--set-replica-identity` chose fails updates once its index is dropped](chosen-identity-outlasts-a-primary-key.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](commits-with-an-origin-use-up-transaction-ids.md)
+- Fixed: [A comparison after a migration failed an index build on the source](comparison-fails-an-index-build-on-the-source.md)
 - **Open:** [The end of a copy can make a `VACUUM FULL` on the source fail](copy-can-fail-a-vacuum-full.md)
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
 - **Open:** [A copy makes `DROP ROLE` fail for a table's former owner](copy-leaves-a-procedure-that-fails-drop-role.md)
