@@ -22,13 +22,14 @@ async fn a_bookmark_holds_only_the_savepoints_that_are_new() {
     }
     let spooled_bytes = async || {
         trio.wait_for_synced_spools().await;
-        trio.decoder.status().await.open_transactions[0].received_bytes
+        trio.decoder.status().await.totals.spool_written_bytes
     };
     let before = spooled_bytes().await;
     sql(&job, &orders(300_000, 10)).await;
     trio.pass_rounds(1).await;
     // Four bytes remain for each id that is in memory. All that is known of a savepoint takes over thirty.
     let grown_bytes = spooled_bytes().await - before;
+    println!("the spool has grown by {grown_bytes} bytes");
     assert!(grown_bytes < 30_000 * 8, "{grown_bytes} bytes");
 
     // This voids bookmarks that carry some of the savepoints which survive.
