@@ -191,6 +191,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [750](750-arrays-in-loops.md) Arrays in loops
 - [850](850-more-of-a-page-by-row.md) More of a page by row
 - [851](851-wide-rows-and-repeated-loops.md) Wide rows, and loops that repeat
+- [852](852-what-short-reads-still-cost.md) What short reads still cost
 
 ## Memory
 
@@ -324,8 +325,10 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [811](811-a-first-copy-of-50000-tables.md) A first copy of 50,000 tables
 - [820](820-comparing-migrated-tables.md) Comparing migrated tables with the source
 - [821](821-whole-transactions-for-a-starving-table.md) Whole transactions for a table that starves
+- [822](822-what-pgoutput-leaves-no-way-around.md) What `pgoutput` leaves no way around
 - [840](840-one-sync-for-a-commit.md) One sync for a commit
 - [841](841-what-a-commit-costs-the-nodes.md) What a commit costs the nodes, and what limits a drain
+- [860](860-the-night-behind-postgresql.md) The whole night behind PostgreSQL, on separate machines
 
 ## Security
 

@@ -670,6 +670,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [An identity that `--set-replica-identity` chose fails a later `DROP NOT NULL`](chosen-identity-fails-a-later-drop-not-null.md)
 - **Open:** [An identity that `--set-replica-identity` chose fails updates once its index is dropped](chosen-identity-outlasts-a-primary-key.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](commits-with-an-origin-use-up-transaction-ids.md)
+- Fixed: [A comparison after a migration failed an index build on the source](comparison-fails-an-index-build-on-the-source.md)
 - **Open:** [The end of a copy can make a `VACUUM FULL` on the source fail](copy-can-fail-a-vacuum-full.md)
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
 - **Open:** [A copy makes `DROP ROLE` fail for a table's former owner](copy-leaves-a-procedure-that-fails-drop-role.md)
@@ -736,6 +737,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A cancelled window goes on computing, and holds up other users' reports](cancelled-report-blocks-the-next.md)
 - Fixed: [A query of the catalog with a helper starved beside DDL](catalog-query-with-a-helper-starves-beside-ddl.md)
 - Fixed: [Certificates that were made as PostgreSQL's manual says were refused](certificates-of-the-manual-are-refused.md)
+- Fixed: [A chain of windows overflowed the first planner's stack](chain-of-windows-overflows-the-first-planner.md)
 - Fixed: [A session that chained its transactions never learned of a new collation](chained-session-misses-a-new-collation.md)
 - Fixed: [Over a slow link, `source check` failed on a large catalog](check-fails-over-a-slow-link.md)
 - Fixed: [`source check` passed a pooler that takes a replication connection for an ordinary one](check-passes-a-pooler-without-replication.md)
@@ -774,6 +776,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A side connection that dropped ended the stream, and a proxy's timeout restarted the first copy for ever](idle-connection-ends-the-stream.md)
 - Fixed: [From 18, `idle_replication_slot_timeout` invalidated the slot during the first copy, for ever](idle-slot-timeout-restarts-the-first-copy.md)
 - Fixed: [A harmless index on a function of a JSON field sets its table aside](index-on-a-field-sets-its-table-aside.md)
+- Fixed: [An index that did not fit stopped a replica, even once it was dropped](index-that-does-not-fit-stops-a-replica.md)
 - Fixed: [Indexing a deleted row hung queries for good](indexing-a-deleted-row-hangs-queries-for-good.md)
 - Fixed: [A table is copied for ever if a function in its index needs the search path](indexs-function-without-a-path-is-copied-for-ever.md)
 - Fixed: [A job in tiny runs stood still for minutes on a busy machine](job-starves-on-an-overloaded-machine.md)
