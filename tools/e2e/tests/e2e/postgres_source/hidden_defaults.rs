@@ -3,7 +3,7 @@
 use super::locales::answer;
 use super::promises::PGOUTPUT;
 use super::{Trio, decoder_as};
-use crate::harness::{Node, Postgres, assert_mentions, connect, sql, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
 
 const SCHEMA: &str = "
     CREATE ROLE ann LOGIN IN ROLE pg_read_all_data;
@@ -104,14 +104,13 @@ async fn a_new_role_has_no_view_searched_again_for_the_settings_that_it_asks_for
     let trio = follow_as_app(postgres, &format!("CREATE VIEW region AS {ASKING}")).await;
     let reader = trio.catch_up(&trio.replica).await;
     assert!(reader.simple_query(ASKING).await.is_err(), "the server's value was taken for unset");
-    let searches = || {
+    let statements_with = |word| {
         let log = trio.postgres.log();
-        log.split("LOG:  ").filter(|it| it.contains(":funcid (?:2077|3294)") && it.contains("ev_action")).count()
+        log.split("LOG:  ").filter(|it| it.contains(":funcid (?:2077|3294)") && it.contains(word)).count()
     };
-    assert_eq!(searches(), 1);
+    let (searches, readings) = (statements_with("ev_action"), statements_with("polqual"));
 
     trio.run("CREATE ROLE bob LOGIN").await;
-    let url = trio.replica.url().replace("freshet@", "bob@");
-    wait_for("the new role", async || connect(&url).await.ok()).await;
-    assert_eq!(searches(), 1);
+    wait_for("the roles to be read", async || (statements_with("polqual") > readings).then_some(())).await;
+    assert_eq!((searches, statements_with("ev_action")), (1, 1));
 }

@@ -11,14 +11,14 @@ use crate::harness::link::{Link, State};
 use crate::harness::{Node, Postgres, sql, wait_for};
 
 /// The trio's decoder is active, and the other stands by.
-async fn two_decoders(schema: &str) -> (Trio, Node) {
+async fn two_decoders(schema: &str, flags: &[&str]) -> (Trio, Node) {
     let postgres = Postgres::start_with(&["wal_level=logical", "max_locks_per_transaction=1024"]).await;
     sql(&postgres.connect().await, schema).await;
-    pair(decoder_at(&postgres.address, &[]), postgres).await
+    pair(decoder_at(&postgres.address, flags), flags, postgres).await
 }
 
-async fn pair(mut decoder: Node, postgres: Postgres) -> (Trio, Node) {
-    let mut standby = decoder_at(&postgres.address, &[]);
+async fn pair(mut decoder: Node, flags: &[&str], postgres: Postgres) -> (Trio, Node) {
+    let mut standby = decoder_at(&postgres.address, flags);
     let both = ["--decoders".into(), format!("{},{}", decoder.peer_address, standby.peer_address)];
     decoder.flags.extend(both.clone());
     standby.flags.extend(both);
@@ -30,12 +30,12 @@ async fn pair(mut decoder: Node, postgres: Postgres) -> (Trio, Node) {
     (trio, standby)
 }
 
-/// Whichever decoder took over would meet the same step.
+/// Whichever decoder took over would meet the same step. A logical sender itself takes minutes over such a migration.
 #[tokio::test]
 async fn two_decoders_get_past_a_migration_of_a_million_columns() {
     let columns: String = (0..1200).map(|number| format!(", sensor_{number} real")).collect();
     let readings = format!("CREATE TABLE readings (day int PRIMARY KEY {columns}) PARTITION BY LIST (day)");
-    let (trio, _standby) = two_decoders(&format!("{ORDERS} {readings}")).await;
+    let (trio, _standby) = two_decoders(&format!("{ORDERS} {readings}"), &["--read", "wal"]).await;
     trio.run(
         "DO $$ BEGIN FOR day IN 1..900 LOOP
              EXECUTE format('CREATE TABLE readings_%s PARTITION OF readings FOR VALUES IN (%1$s)', day);
@@ -54,7 +54,7 @@ async fn the_standby_ends_the_claim_of_a_decoder_that_it_hears_and_the_source_do
     let mut decoder = decoder_at(&link.address, &[]);
     let url = decoder.flags.iter_mut().find(|flag| flag.starts_with("postgres://")).unwrap();
     url.push_str("%20-cwal_sender_timeout%3D1h");
-    let (trio, standby) = pair(decoder, postgres).await;
+    let (trio, standby) = pair(decoder, &[], postgres).await;
 
     link.set(State::Cut);
     trio.run("INSERT INTO orders VALUES (1)").await;
@@ -89,7 +89,7 @@ pub(super) async fn stall_the_prober(trio: &Trio) -> Stopped {
 /// With no standby decoder, only the hold releases frames.
 #[tokio::test]
 async fn the_hold_on_the_slot_does_not_wait_for_the_probers_connection() {
-    let (trio, mut standby) = two_decoders(ORDERS).await;
+    let (trio, mut standby) = two_decoders(ORDERS, &[]).await;
     standby.kill();
     let stopped = stall_the_prober(&trio).await;
     trio.decoder.wait_until("holds the slot", |status| status.duty.is_some()).await;
