@@ -21,3 +21,15 @@ Only two stagers could work on open jobs, to bound memory and leave room for a c
 | Read the next batch while the workers write | It would save the applier's own quarter, but a snapshot's balances are taken from what has been read. Not built |
 | Two flushes at a time, for long values | The boundary of flushes is reasoned for one. Not built |
 | **Up to four more stagers and four more workers** | Built. Each takes two processors beyond the first four, and 2 GiB of `--memory`, so a small replica is as before |
+
+## Figures
+
+Thousands of rows a second, at half the usual size, from one build in turn with `--memory 2000MB`, which gives no further thread, and with 16GB. The load on 32 cores fell from 45 to 20 meanwhile, so these are rough. Every row was checked.
+
+| Shape | No further threads | Four and four |
+|---|--:|--:|
+| Random UUID keys | 636; 623 | 690; 1,553 |
+| Rows of 40 columns | 394; 336 | 763; 1,043 |
+| One `COPY` | 891; 3,260 | 2,391; 2,319 |
+
+`COPY` shows no gain. In the best runs the decoder's reader is the busiest thread of every shape, at 68 to 75%.
