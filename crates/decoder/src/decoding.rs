@@ -106,11 +106,12 @@ impl Decoding<'_> {
     async fn wait_for_room(&self, index: usize) -> Result<(), Broken> {
         let Decoding { shell, voters, stream, .. } = *self;
         let request = |after, tip| Request::Wal(Some(WalReader { after, tip }));
+        let looking = look_ahead(stream, &voters.addresses[index], self.sorter.position(), request, |_, _| Ok(()));
         tokio::select! {
             biased;
             () = shell.env.room.wait() => Ok(()),
             () = voters.superseded(index) => Ok(()),
-            Err(broken) = look_ahead(stream, &voters.addresses[index], self.sorter.position(), request) => Err(broken),
+            Err(broken) = looking => Err(broken),
         }
     }
 

@@ -43,7 +43,7 @@ impl Node {
             Some(partner) => {
                 let request = |after, tip| Request::Commits { after, tip, follower: String::new() };
                 matches!(
-                    look_ahead(stream, &partner.address, Lsn::MAX, request).await,
+                    look_ahead(stream, &partner.address, Lsn::MAX, request, |_, _| Ok(())).await,
                     Err(Broken::TooOld(_) | Broken::Forked)
                 )
             }

@@ -57,8 +57,13 @@ pub(crate) async fn follow(node: Arc<Node>, stream: Stream, donor: Option<usize>
 async fn wait_for_room(node: &Node, stream: &Stream) {
     let request = |after, tip| Request::Commits { after, tip, follower: node.address() };
     let (addresses, may_serve) = (&node.options.upstreams, &Mutex::new(vec![true; node.options.upstreams.len()]));
+    // What has been staged takes more room than its spool. The vacuum removes an aborted job's segments without needing any.
+    let abort = |xid, at| {
+        let store = node.parts.read().store.clone().filter(|store| store.staged(xid).is_some());
+        store.map_or(Ok(()), |store| store.abort(xid, at))
+    };
     let look = async |index: usize| {
-        while let Err(broken) = look_ahead(stream, &addresses[index], Lsn::MAX, request).await {
+        while let Err(broken) = look_ahead(stream, &addresses[index], Lsn::MAX, request, abort).await {
             may_serve.lock()[index] = false;
             if matches!(broken, Broken::TooOld(_)) && !may_serve.lock().contains(&true) {
                 return stream.discard_open_spools();

@@ -17,12 +17,14 @@ use super::{keep_listening, receive_frames};
 use crate::Stream;
 
 /// Reads until each transaction that is open here has ended. `request` asks for the log after a position, which is the end
-/// of the commit log, or `spooled` if the spools may lack a cut before that.
+/// of the commit log, or `spooled` if the spools may lack a cut before that. `on_abort` hears of each
+/// abort, and where its record ends.
 pub async fn look_ahead(
     stream: &Stream,
     address: &str,
     spooled: Lsn,
     request: impl Fn(Lsn, Tip) -> Request,
+    on_abort: impl Fn(Xid, Lsn) -> Result<(), Fault>,
 ) -> Result<(), Broken> {
     let (received, mut open) = stream.open_here();
     let mut position = received.min(spooled);
@@ -38,6 +40,7 @@ pub async fn look_ahead(
                     stream.cut_ahead(&located)?;
                     for xid in take_aborted(&mut open, &located) {
                         info!(%xid, "discarding the spool of a transaction that has aborted, to make room");
+                        on_abort(xid, located.end())?;
                         stream.spool_table().abort(xid);
                     }
                 }

@@ -119,3 +119,38 @@ async fn an_open_job_that_outgrows_a_replicas_disk_holds_up_no_commit() {
     let shown = within(5, "a small commit", replica.catch_up_with(&primary));
     expect_failure("open-job-that-outgrows-a-disk-stops-its-node", Shows::Saying("a small commit"), shown).await;
 }
+
+#[tokio::test]
+async fn a_full_replica_frees_the_segments_of_a_job_that_is_rolled_back() {
+    const DISK_BYTES: u64 = 2_000_000_000;
+    let primary = Node::primary(&[]).await;
+    let (job, client) = (primary.connect().await, primary.connect().await);
+    sql(&client, "CREATE TABLE t (id int PRIMARY KEY, pad bytea)").await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let flags = ["--upstream", &decoder.peer_address, "--reserve", "500MB", "--seal-size", "100kB"];
+    let mut replica = Node::new(Role::Replica, &flags);
+    let machine = Machine::under(&mut replica, &[(Setting::DiskBytes, DISK_BYTES)]);
+    replica.restart().await;
+    sql(&job, "BEGIN").await;
+    let mut pad = vec![0_u8; 5000];
+    for id in 1..=1000 {
+        rand::fill(&mut pad[..]);
+        job.execute("INSERT INTO t VALUES ($1, $2)", &[&id, &pad]).await.unwrap();
+    }
+    // Only a transaction whose beginning is in the replica's own log is looked out for.
+    sql(&client, "INSERT INTO t VALUES (0)").await;
+    replica.catch_up_with(&primary).await;
+    replica.wait_until("has staged the job", |status| status.disk.segments > 0).await;
+
+    machine.set(Setting::DiskBytes, 400_000_000);
+    replica.wait_until("is full", |status| status.disk.is_full).await;
+    sql(&job, "ROLLBACK").await;
+    sql(&client, "INSERT INTO t VALUES (-1)").await;
+    replica.wait_until("has freed them", |status| status.disk.is_full && status.disk.segment_bytes == 0).await;
+
+    replica.kill();
+    machine.set(Setting::DiskBytes, DISK_BYTES);
+    replica.restart().await;
+    replica.catch_up_with(&primary).await;
+    assert_eq!(sql(&replica.connect().await, "SELECT id FROM t ORDER BY id").await, ["-1", "0"]);
+}
