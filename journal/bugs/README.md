@@ -670,6 +670,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [An identity that `--set-replica-identity` chose fails a later `DROP NOT NULL`](chosen-identity-fails-a-later-drop-not-null.md)
 - **Open:** [An identity that `--set-replica-identity` chose fails updates once its index is dropped](chosen-identity-outlasts-a-primary-key.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](commits-with-an-origin-use-up-transaction-ids.md)
+- Fixed: [A comparison after a migration failed an index build on the source](comparison-fails-an-index-build-on-the-source.md)
 - **Open:** [The end of a copy can make a `VACUUM FULL` on the source fail](copy-can-fail-a-vacuum-full.md)
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](copy-deadlock-goes-undetected.md)
 - **Open:** [A copy makes `DROP ROLE` fail for a table's former owner](copy-leaves-a-procedure-that-fails-drop-role.md)
@@ -736,6 +737,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A cancelled window goes on computing, and holds up other users' reports](cancelled-report-blocks-the-next.md)
 - Fixed: [A query of the catalog with a helper starved beside DDL](catalog-query-with-a-helper-starves-beside-ddl.md)
 - Fixed: [Certificates that were made as PostgreSQL's manual says were refused](certificates-of-the-manual-are-refused.md)
+- Fixed: [A chain of windows overflowed the first planner's stack](chain-of-windows-overflows-the-first-planner.md)
 - Fixed: [A session that chained its transactions never learned of a new collation](chained-session-misses-a-new-collation.md)
 - Fixed: [Over a slow link, `source check` failed on a large catalog](check-fails-over-a-slow-link.md)
 - Fixed: [`source check` passed a pooler that takes a replication connection for an ordinary one](check-passes-a-pooler-without-replication.md)
