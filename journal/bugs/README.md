@@ -841,6 +841,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A replica of a restored copy stopped the group that the copy was taken from](restored-copy-stops-the-group.md)
 - Fixed: [A voter that had asked the wrong voters stopped for good, though its group had lost nothing](returning-voter-stops-for-good.md)
 - Fixed: [The roles waited behind a search of all views](roles-wait-behind-a-search-of-all-views.md)
+- Fixed: [Rolling back the job that had filled a replica's disk did not free it](rollback-does-not-free-a-full-replica.md)
 - Fixed: [A rollback to a savepoint ends a `FOR UPDATE` portal that was bound before it](rollback-ends-an-older-locking-portal.md)
 - Fixed: [A job that filled a node's disk within a savepoint stopped it, even once that was rolled back and the rest had committed](rollback-to-a-savepoint-leaves-a-node-full.md)
 - Fixed: [A job that uses up a follower's quota to the last byte stops it, even once it is rolled back](rolled-back-job-leaves-a-quota-used-up.md)
