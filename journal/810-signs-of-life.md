@@ -43,3 +43,15 @@ Two rounds on a quick build, with a load of 150 to 190 on 32 cores, before that 
 | Only its session's thread is stopped | 2.1 and 3.7 s |
 | A lead is stopped, for its followers | 0.5 and 0.6 s |
 | A region is cut off for 12 s, from the end of that | 0.7 and 0.6 s |
+
+## Left: the same migration with `pgoutput`
+
+There the source's sender is the limit, with no takeover. PostgreSQL 15 alone shows it, by `pg_logical_slot_peek_binary_changes` over one transaction that makes partitions of 1,200 columns. It happens only when a small `logical_decoding_work_mem` has that transaction streamed, as Freshet's does.
+
+| Partitions | Not streamed | Streamed at 1 MB, Freshet's default | At 64 kB, as in the tests |
+|--:|--:|--:|--:|
+| 50 | 0.1 s | 0.1 s | 0.3 s |
+| 100 | 0.1 s | 0.2 s | 1.2 s |
+| 200 | 0.3 s | 0.8 s | 7.5 s |
+
+With 900 and 64 kB no commit showed for four minutes.
