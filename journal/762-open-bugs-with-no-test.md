@@ -2,19 +2,15 @@
 
 - **Topic:** Testing
 
-Model-run tests showed each of these on real processes at `d86555c7`, unless a row says that it was found by reading. Each should have a test. Most need hundreds of jobs,
+Model-run tests showed each of these on real processes at `d86555c7` or later, unless a row says that it was found by reading. Each should have a test. Most need hundreds of jobs,
 a small file system or an old release, and there was no time to make them cheap enough for every run.
 
 | Bug | Steps | Cause, by reading |
 |---|---|---|
-| A purge holds up all commits | 300 jobs insert 4,000 rows each, and stay open. Another deletes two million rows. A small commit waits over 20 s | A loop over all jobs on a row's path |
-| So do rows under an outer savepoint | 300 jobs each open a savepoint, and 1,000 more within it. Ten then insert 120,000 rows | The same |
-| With `pgoutput`, so does a job that makes partitions | One transaction makes 1,095, and puts 30 rows in each | Two readings of the catalog for each unknown table |
-| The decoder passes its budget | 300 open jobs each write a row to 5,000 partitions | What a job remembers of its tables is not counted |
-| Two decoders oust each other | One migration gives a table of 1,200 columns 1,000 partitions | Signs of life wait for a long step of the catalog |
-| A restart behind a standby reconnects without end | Two old transactions, with 160 reloads of a table between their starts, and then deletes of single rows | Each delete is taken for one that has overtaken a `COPY` |
-| A rollback does not free a full replica | A job fills the disk to its reserve, and is rolled back | The replica needs room to reach the abort |
-| Nor does `DROP INDEX` | A trigram index does not fit | The same |
+| Repeated faults lose a capped slot | 150 jobs with nested savepoints, a cap of 400 MB, a starved decoder of 96 MB, and a kill or a reconnection every 4 s. Two runs of two; rows were right | The second cursor leaves no bookmarks, so each fault undoes its work ([802](802-a-second-cursor-that-does-not-gain.md)). [The night's sixteen jobs](860-the-night-behind-postgresql.md) probably had the same cause |
+| A job's rows delay commits on a thin link | 30 Mbit/s: a p99 of 254 and 307 ms, on a busy machine | The window that outlasts jitter keeps a longer queue |
+| A logical sender takes minutes over a million columns | `pgoutput`, and 900 partitions of 1,200 columns in one transaction, with `logical_decoding_work_mem` at 64 kB | PostgreSQL alone takes 0.3, 1.2 and 7.5 s for 50, 100 and 200 of them |
+| A transaction shows after later ones | By reading: `pgoutput` behind a standby, and a transaction whose only rows are in a savepoint that began with `pg_switch_wal()`. Later commits show without it | [820](820-comparing-migrated-tables.md#the-known-gaps) |
 | A bad sector is never mended | One block of a segment gives `EIO` | Only a wrong checksum counts as damage, and `/health` does not look |
 | A restored voter halts | Four bytes of an old file of the survivor's WAL are bad | The restore copies that file unread |
 | Streaming alone fails a `VACUUM FULL` | Small migrations, updates of long values and `VACUUM FULL`, beside a commit. 26 of 530 failed | A reading of the catalog ends its snapshot unguarded |
@@ -24,5 +20,7 @@ a small file system or an old release, and there was no time to make them cheap 
 | `RETURN QUERY` takes a `timestamp` for a `timestamp(0)` | The source rejects it | The modifier is not compared |
 
 Leads that nobody has followed: `freshet restore` refuses a sound replica that lacks only its file `copy`. A `STABLE` function that reaches `random()` indirectly. A `to_json` that took 605 MB.
-With `pgoutput`, "missing chunk" failed a `CREATE INDEX` on the source while a new slot waited; no control was run. Behind a standby, a restart just after a copy might apply a commit twice.
-A table logged "sender must first be replaced" 190 times for one replacement. One of four seeds lost a capped slot while the second cursor read; the mitigation has only the replay's tests.
+With `pgoutput`, "missing chunk" failed a `CREATE INDEX` on the source while a new slot waited; no control was run. Another failed so four seconds after a power cut of the source.
+Behind a standby, a restart just after a copy might apply a commit twice: that did not reproduce, the copy's gap was closed by reading with no test, and the poller takes its landmark in the same order.
+A function that raises on the source is skipped beside `ROLLUP`, and `nth_value` raises for a row that the source never evaluates. After both decoders restart, a takeover can wait 3 s for a job's rows.
+Short queries took up to 4.4 s on a replica whose disk was capped. `source check` does not count the decoder's newest connections.

@@ -8,3 +8,4 @@
 - **Cause:** PostgreSQL drops a cast to the precision that its operand has, so the two are one key. A replica is not told a column's precision, and took them for two.
 - **Fix:** Under several grouping sets, a query is refused if dropping such a cast could change which key an expression is.
 - **Test:** `a_cast_that_may_be_to_a_keys_own_precision_is_no_second_key` in `postgres_source/forms/keys.rs`.
+- **Cost:** A cast that really rounds is refused there too.

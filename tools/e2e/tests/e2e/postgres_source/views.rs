@@ -120,7 +120,7 @@ async fn a_view_that_is_slow_to_print_gives_way_to_a_migration() {
         );
         // The printing may end by itself before it is seen, or before the lock is asked for. So each try takes longer.
         wait_for("the printing to be cancelled", async || {
-            arms.push(format!("SELECT o.id FROM orders o {joins}"));
+            arms.resize((2 * arms.len()).max(1), format!("SELECT o.id FROM orders o {joins}"));
             trio.run(&format!("CREATE OR REPLACE VIEW report AS {}", arms.join(" UNION ALL "))).await;
             in_fair_time(Duration::from_secs(20), trio.wait_on_source(&is_printing)).await?;
             trio.run("BEGIN; LOCK orders; COMMIT").await;

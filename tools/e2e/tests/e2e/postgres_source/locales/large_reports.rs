@@ -36,6 +36,7 @@ async fn shop(query_memory: &str) -> Shop {
 /// Each line of the part is a query. If a comment ends it, that is a piece of its plan.
 async fn check(shop: &Shop, heading: &str) {
     let (sessions, queries) = (shop.sessions().await, part(heading));
+    sessions.assert_same(&queries).await;
     // A query that an index leaves few rows would otherwise be run by row.
     sql(&sessions.replica, "SET enable_nestloop = off").await;
     sessions.assert_same(&queries).await;

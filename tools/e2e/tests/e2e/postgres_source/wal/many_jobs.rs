@@ -30,7 +30,7 @@ async fn a_bookmark_holds_only_the_savepoints_that_are_new() {
     // Four bytes remain for each id that is in memory. All that is known of a savepoint takes over thirty.
     let grown_bytes = spooled_bytes().await - before;
     println!("the spool has grown by {grown_bytes} bytes");
-    assert!(grown_bytes < 30_000 * 8, "{grown_bytes} bytes");
+    assert!((1..30_000 * 8).contains(&grown_bytes), "{grown_bytes} bytes");
 
     // This voids bookmarks that carry some of the savepoints which survive.
     sql(&job, &format!("ROLLBACK TO part_2; {}", orders(400_000, 100))).await;
