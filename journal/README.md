@@ -416,6 +416,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [760](760-changed-tests-reviewed.md) Tests that the fixes changed, reviewed
 - [761](761-failures-in-whole-runs.md) Failures in the whole runs of version 0.2.0, and their causes
 - [762](762-open-bugs-with-no-test.md) Open bugs that still have no expected failure
+- [861](861-changed-tests-reviewed.md) Tests and promises that the work on speed changed, reviewed
 
 ## Accounts
 
