@@ -124,3 +124,7 @@ Its host took 57% of its time all night, and it was also the last to report on t
 ## What these runs do not show
 
 `b60fbcc8` has none of the later changes for a lead whose disk stalls, or for the decoder's questions that waited behind `wal::push`. No build has been seen to stay within 1 s for a whole night.
+
+## Run 3
+
+**The question.** With those later changes, does a night with no faults stay within 1 s?
