@@ -22,3 +22,17 @@ by chance. That is one run, and no proof. A failing test's whole logs are kept, 
 
 Of the six laxer tests in the review, four are restored: the watch's first login, the plans, `pg_surgery` under a running decoder, and the key that was invalid while followed.
 Two are not: the slow view's test takes a cancelled batch too, and the narrowed copy's test has lost one order of events.
+
+## From `56fcf091` on
+
+| Run | Test | Cause | What was done |
+|---|---|---|---|
+| `5b930069`, CI: 3,751 passed, 2 failed | `so_is_a_table_whose_copy_had_ended_just_before_the_crash` | [The product](bugs/kept-copy-lacks-a-copy-that-was-not-synced.md), by its logs and a test that forces that state | Mended. The test is unchanged |
+| | `a_short_plan_that_is_too_long_or_fails_starts_again_as_a_report` | [The product](bugs/short-query-becomes-a-report-as-a-count-ends.md). It failed in 7 of 160 runs. The cause above was wrong | Mended, and the wait that had been added is gone |
+| `b60fbcc8`, at a load of 120 to 180. `make test` was ended by hand after its first failure, and the rest was run with the short tests first | `every_fast_path_gives_the_sources_answer` | The test. `ROLLUP` now runs by row, and it wanted a report's plan | It compares answers both ways, and asks for a report before it looks at a plan |
+| | `a_list_that_would_end_the_node_is_only_an_error` | The product. New code overflowed the stack on 20,000 chained windows | Mended |
+| | `two_decoders_get_past_a_migration_of_a_million_columns`, with `pgoutput` | PostgreSQL's sender takes minutes over that migration | **The new test was narrowed to the physical WAL.** No smaller case has `pgoutput` |
+| | `status_and_inspect_show_an_open_transaction` | Its primary got a `SIGTERM` from outside the run, very likely one that was meant for an earlier holder of its process id | Nothing |
+| `063be055`, `make test` on an idle machine | None in 3,836 | | |
+
+The 260 runs of tests that were new in `68c2245f` were repeated four times on five cores of a busy machine, and the 74 that were new in `063be055` at least three times. None failed.

@@ -8,6 +8,9 @@ a small file system or an old release, and there was no time to make them cheap 
 | Bug | Steps | Cause, by reading |
 |---|---|---|
 | Repeated faults lose a capped slot | 150 jobs with nested savepoints, a cap of 400 MB, a starved decoder of 96 MB, and a kill or a reconnection every 4 s. Two runs of two; rows were right | The second cursor leaves no bookmarks, so each fault undoes its work ([802](802-a-second-cursor-that-does-not-gain.md)). [The night's sixteen jobs](860-the-night-behind-postgresql.md) probably had the same cause |
+| Fresh copies follow each other | The source's link carries less than its WAL, beside an open job and a capped slot. [Four began in twelve minutes](860-the-night-behind-postgresql.md#run-3) | A fresh copy needs a second sender on that link |
+| A takeover beside 301 open jobs takes 3.3 s | [The night's second run](860-the-night-behind-postgresql.md#run-2-faults). A restart of both decoders beside 300 took 2.8 s | Not traced |
+| A replica that loses half its processors lags by 1.5 s | [831](831-the-appliers-right-of-way.md) | The applier queues behind the stager and the sessions |
 | A job's rows delay commits on a thin link | 30 Mbit/s: a p99 of 254 and 307 ms, on a busy machine | The window that outlasts jitter keeps a longer queue |
 | A logical sender takes minutes over a million columns | `pgoutput`, and 900 partitions of 1,200 columns in one transaction, with `logical_decoding_work_mem` at 64 kB | PostgreSQL alone takes 0.3, 1.2 and 7.5 s for 50, 100 and 200 of them |
 | A transaction shows after later ones | By reading: `pgoutput` behind a standby, and a transaction whose only rows are in a savepoint that began with `pg_switch_wal()`. Later commits show without it | [820](820-comparing-migrated-tables.md#the-known-gaps) |

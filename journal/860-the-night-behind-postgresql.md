@@ -121,10 +121,17 @@ Its host took 57% of its time all night, and it was also the last to report on t
 - **One lead is open.** Nine seconds after the first takeover, the slot moved on without 16 of the resumed jobs, since they had no bookmark. It then held under 1 GB of its 5.
   No harm followed, but a reconnection just then would have cost a copy of their table. The cause was not traced.
 
-## What these runs do not show
-
-`b60fbcc8` has none of the later changes for a lead whose disk stalls, or for the decoder's questions that waited behind `wal::push`. No build has been seen to stay within 1 s for a whole night.
-
 ## Run 3
 
 **The question.** With those later changes, does a night with no faults stay within 1 s?
+
+**It gave no answer, since its source's link was too thin.** It had `063be055`, on new machines. With all else stopped, one plain connection from the source carried 61 to 68 MB/s, and the job writes 60 to 75 MB of WAL a second.
+The first copy took 232 s. The standby fell up to 23 s behind, and the decoder's sender 66 s by second 330. Neither was short of processor time, though the host took up to 46% of the decoder's for a minute.
+The decoder's sender got less than the standby's, about 50 MB/s against 60, which is not explained. The run was ended after 1,100 s, and no rows were compared. The link should have been measured first.
+
+It did show what follows such a lag. At second 329 the source gave up the slot, which had passed its cap of 5 GB. Each fresh copy then needed a second sender on the same link, and lost the slot again.
+Four began in twelve minutes, while replicas answered from their old tables.
+
+## What these runs do not show
+
+No run has shown the later changes for a lead whose disk stalls, or for the decoder's questions that waited behind `wal::push`. No build has been seen to stay within 1 s for a whole night.

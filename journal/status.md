@@ -1,81 +1,90 @@
 # Status
 
-Version 0.2.0, with formats 11, mends bugs of `d86555c7`. [523](523-after-the-fourth-fixes.md) has earlier fixes, and [622](622-the-first-speed-work-measured.md) the last figures of speed, which have not been taken again.
-No target of speed has been worked on. The whole night behind PostgreSQL has not been run.
+Version 0.2.0, with formats 11, mends bugs and stalls of `d86555c7`. `.ci/run` passed on `063be055`: 3,836 tests in 18 minutes, on an idle machine of 32 cores.
+CI had refused `5b930069` for two failures by chance. [Both were bugs in the product](761-failures-in-whole-runs.md#from-56fcf091-on), and are mended.
 
 ## The worst that is open
 
-1. **A fix has caused [a stall](bugs/table-starves-beside-overlapping-jobs-and-migrations.md).** With `pgoutput`, a table never answers while overlapping jobs write it and roll back savepoints, and it is migrated every few seconds.
-   `d86555c7` answered, and could lose rows in silence, so the fix stays. Asking for whole transactions after two doubts in a row has not been tried.
-2. **The net under `pgoutput` is not built.** [700](700-when-pgoutput-cannot-be-trusted.md) says why the count cannot carry a digest, and lists five more ways to lose rows, known by reading.
-3. A replica that starts may lack the commits of a standby that was promoted out of reach, which breaks the sixth guarantee. Stalls beside hundreds of open jobs, full disks, and bad sectors: [762](762-open-bugs-with-no-test.md). These have no expected failure yet, which they should.
+1. **Wrong answers.** [A function's handler](bugs/handler-goes-by-another-plan-than-the-sources.md) can run where the source's does not, and the reverse. With `pgoutput`, [two rare migrations](820-comparing-migrated-tables.md#the-known-gaps) leave
+   wrong rows until their table is compared. [A replica that starts beside a silent successor](bugs/replica-starts-beside-a-silent-successor.md) breaks the sixth guarantee.
+2. **Lost data.** [A `--trust-disk` that stays](bugs/trust-disk-that-stays-counts-for-an-older-disk.md), and [a table that salvage passes](bugs/salvage-passes-a-tables-last-rows.md). No fix has been tried for either.
+3. **Leaks.** [An index's older name in a policy](bugs/policy-goes-by-an-indexs-older-name.md), and [copies of excluded things in salvage](bugs/salvage-shows-copies-of-what-was-excluded-later.md).
+4. **A capped slot can still be lost,** under [faults every few seconds](802-a-second-cursor-that-does-not-gain.md#left), or behind a link that is thinner than the WAL. Fresh copies then follow each other.
 
-91 bugs are open with [an expected failure](bugs/README.md), from 82. The rise is of bugs that were known or newly found, and now have their tests.
+96 bugs are open with [an expected failure](bugs/README.md). [762](762-open-bugs-with-no-test.md) has fourteen that should have one, and the leads.
 
-## Checked on `68c2245f`
+## The night behind PostgreSQL
 
-`.ci/run` passed on an idle machine of 32 cores: 3,753 tests, in 18 minutes with the build. `freshet demo` passed, and so did the five tests of upgrades from `d86555c7`'s program.
+[860](860-the-night-behind-postgresql.md) has the tables. Each figure is from one run on separate machines, and **no run was within 1 s.** The source held 13,800 and 7,500 of the 40,000 orders a second.
 
-| Model-written outside cases | Kept | Runs |
-|---|--:|---|
-| Wrong answers, lost rows and leaks | 38 of 39 | Three: two on `21f1e76f`, which differs only in the grants that `source check` names |
-| Open jobs | 10 of 16 | One, on `21f1e76f` |
-| Stuck states and budgets | 4 of 11 | One |
-| The source and tools | 7 of 14 | One |
+| | `d86555c7` | Now | Target |
+|---|--:|--:|--:|
+| The 20 GB commit, on the slowest replica (`68c2245f`) | 34.6 s | 0.26 s | 1 s |
+| The worst lag with no fault (`68c2245f`). The standby's was 1.2 s | 34.6 s | 1.7 s; 63 s on a lead whose disk stalled, and 5 s behind it | 1 s |
+| A takeover with 14 GB streamed (`b60fbcc8`) | 320 s, and a copy of all | 1.9 s | 2.5 s |
+| A takeover with 301 jobs open (`b60fbcc8`) | 3.4 s | 3.3 s | 2.5 s |
+| The worst report after 300 commits (`b60fbcc8`) | 17 s | 1.0 s; 2.0 s from a commit to the first | 1 s |
 
-The thirty-ninth, a store that cannot be read, is undecided as written: its replica runs as another user, whom a decoder now refuses without credentials. A copy with `--insecure` was kept in three runs of three.
+Both runs were exact, and no fault cost a copy. A third, of `063be055`, gave no answer: its source's link carried less than the WAL. So the mends for a stalled lead, and for the source's stalled WAL, are untried at full size.
 
-One run of four flat-out jobs over 8 million rows, behind PostgreSQL 18.7 with default settings, gave a worst lag of 812 ms and a usual one of 3.9. A physical standby gave 2,019 and 2.1.
-The source made only 7,204 and 4,896 of the 15,000 small transactions a second that were asked, and `d86555c7` was not run beside them, so this does not show what the fixes cost.
+## Speed
+
+These are single runs of unshipped builds on a crowded machine, unless a row says otherwise. `docs/performance.md` still has the figures of older commits.
+
+| Target | Reached | What stands in the way |
+|---|---|---|
+| Three syncs in series ([840](840-one-sync-for-a-commit.md)) | A median of 1.6 to 2.1, from 5 to 50. The worst is 4.1, beside both jobs and migrations | The changes were not timed one by one |
+| Awkward reads at a mean of 1.5, and none over 20 ([852](852-what-short-reads-still-cost.md)) | 1.6, from 3.1. Wide rows take 2.1 times a standby's time, from 321. A swapped table takes 165 | `ADD PRIMARY KEY` costs a copy |
+| Short queries at 1.5 times a standby's rate | Not improved, and partly traced | System calls are 45% |
+| The nodes' processor time at 2,000 commits a second ([841](841-what-a-commit-costs-the-nodes.md)) | Traced, and left | Twice as many groups, which halve the lag |
+| Background work gives way ([831](831-the-appliers-right-of-way.md)) | Tried, and taken back | It made a job's commit later in four runs of four |
+| Every backlog drains at twice a standby's rate ([832](832-more-workers-for-a-backlog.md)) | Large replicas have more workers. `jsonb` is untouched | Three threads limit it equally |
+| 80% of a link with 0, 15, 30 and 60 ms of jitter ([813](813-the-window-on-real-links.md)) | 84, 76, 88 and 71% over 20 s. A thin link's p99 misses its target | |
+| 300 jobs of 5,000 savepoints on one machine ([802](802-a-second-cursor-that-does-not-gain.md)) | No copy or refusal, and 156 MiB. Lag was within 0.53 s, but 2.8 s at a restart of both decoders | |
+| A first copy of 50,000 tables with two decoders ([811](811-a-first-copy-of-50000-tables.md)) | 95 s with the physical WAL. `pgoutput` was run to 10,000 | |
+
+Four flat-out jobs beside small transactions were timed in turn on an idle machine, with shipped builds. The worst lag was 214, 1,437 and 1,137 ms at `d86555c7`, and 658, 893 and 1,279 at `3dda9977`.
+The usual lag was 3.8 to 4.4 ms and 3.9 to 4.9, and all processes took 8% more processor time. The source held only 8,300 to 12,900 of 15,000 transactions a second. That is before most of the work on speed.
+Short queries and awkward reads have not been timed in turn.
 
 ## Mended, and left
 
 | Area | Mended | Left |
 |---|---|---|
-| `pgoutput` ([700](700-when-pgoutput-cannot-be-trusted.md)) | Ten ways to lose rows by stale caches, and six more that were found meanwhile. The random migrations have failing savepoints, reconnections and types, on five releases | The two above |
-| Counts ([723](723-counts-in-the-background.md)) | A count after any write, and once for each table after the upgrade. Most rows that `CLUSTER` or `pg_surgery` lose. A key that returns beside a grant | Tables with no key, with `pgoutput`. A repeated key until the next count. An unknown extension is looked for only as a copy begins |
-| Disks ([710](710-files-that-must-agree.md), [711](711-waiting-for-a-known-follower.md)) | Old catalog and control files, a store that does not open, a restore with no checkpoint, lost folders, the advisory lock | Old voters are only narrowed. Unreadable files are tested only for a replica's. The doubt about sequences was changed, and never reproduced |
-| Exclusions | A narrowed copy's race, defaults, checks and comments, `--salvage`, a slip in a bare name, whole rows in functions | No forced compaction. Names, indexes, triggers and policies reach replicas. Triggers' copies, unseen renames, and streams from the first release |
-| Failovers ([720](720-one-check-for-every-position.md) to [722](722-standbys-that-the-url-does-not-name.md)) | One check for every position. Receipts count only on our history. Standbys behind one address are awaited | A server that the URL does not lead to. Lost commits while no decoder is heard, and stopped clocks: 722 has the arguments, and nothing was built |
-| Functions and rights ([730](730-which-errors-a-handler-catches.md), [731](731-confirming-the-mirror.md), [750](750-arrays-in-loops.md)) | Handlers catch only the source's errors. `reg` types, short string types, domains and whole rows. What a policy reads. Long names of types | Logins and login triggers follow within seconds. Prepared statements beside a new table, edited stop words, polling loops, invalid statements, and three placeholders were not tried |
-| Tools | Only a node's own user gets in without credentials. `--dir`, poolers, scripts for psql, dumps, old stored forms, RSA-PSS, a removed voter | The HTTP port is open, and `sslmode=prefer` checks nothing |
-| Open jobs ([740](740-a-links-own-delay.md), [741](741-a-job-costs-only-its-own-tables.md)) | Jitter. A capped slot outlives open jobs, and one that cannot resume costs its own tables | Bookmarks are not incremental. A relay that starves its jobs is not left. No thin link's p99 was measured. Loops over all jobs, and decoders that oust each other |
-| Indexes | One id, and timeouts while a query builds one | |
-| Releases and tests ([761](761-failures-in-whole-runs.md)) | Format 10 has samples. Each release has a version. The runner's last line. No marker takes any failure | `make upgrade` from the three oldest releases. Older loosened tests, and the markers of races, were not gone through |
+| `pgoutput` ([700](700-when-pgoutput-cannot-be-trusted.md), [820](820-comparing-migrated-tables.md) to [822](822-what-pgoutput-leaves-no-way-around.md)) | Stale caches. Each migrated table is compared with the source. A table no longer starves beside jobs and migrations | The comparison is untried behind a standby. The 9 s beside four jobs is the sender's, by arithmetic |
+| Counts ([723](723-counts-in-the-background.md)) | A count after any write. Most rows that `CLUSTER` or `pg_surgery` lose | Tables with no key, with `pgoutput` |
+| Disks ([710](710-files-that-must-agree.md), [711](711-waiting-for-a-known-follower.md)) | Old files, stores that do not open, and a full replica after a rollback or `DROP INDEX` | Old voters are only narrowed. Bad sectors. Other full disks |
+| Exclusions | Kept copies, defaults, checks and comments | Names, indexes, triggers and policies reach replicas. Triggers' copies |
+| Failovers ([720](720-one-check-for-every-position.md) to [722](722-standbys-that-the-url-does-not-name.md)) | One check for every position. Standbys behind one address | A server that the URL does not lead to |
+| Functions and rights ([730](730-which-errors-a-handler-catches.md), [731](731-confirming-the-mirror.md)) | Most handlers, `reg` types, and what a policy reads | Prepared statements beside a new table, stop words, polling loops, invalid statements and three placeholders were not tried |
+| Open jobs ([740](740-a-links-own-delay.md), [741](741-a-job-costs-only-its-own-tables.md), [800](800-a-change-costs-the-same-beside-any-number-of-jobs.md), [801](801-bookmarks-carry-only-what-is-new.md), [810](810-signs-of-life.md)) | Jitter, the slot, loops over all jobs, bookmarks, and decoders that oust each other | A replica's memory for each job's tables. One job or migration that holds up the rest |
+| Releases and tests | Format 10 has samples, and each release a version | `make upgrade` from the three oldest releases. Most older loosened tests, and the markers of races |
 
 ## What the fixes cost
 
-- `WAIT FOR LSN` and `max_staleness` fail while a host of the URL is silent or refuses the decoder. With two hosts a wait took 15 to 29 ms, from 7 to 11. Those are quick builds on an overloaded machine.
-- Behind one address, a slow standby sets the replicas' lag, up to 5 s. Beside a healthy one, lag went from 4.2 to 5.1 ms to 5.8 to 6.2.
-- A statement that reads both tables and some parts of the catalog waits about a second while the source is written to, and fails after 60 s with no decoder. The decoder adds a query and a small commit each second.
-- More errors beneath a handler, and a few rare forms, are `0A000`.
-- With `pgoutput`, more copies beside rolled-back savepoints, and a count in the background after each rewrite or `TRUNCATE`. Of 54 migrations 44 still flow and 7 copy one table, as before, measured before those counts were added.
-- The slot may hold 11/16 of its cap, from half. A steady long link is 95% used, from 97%.
-- Voters with no leader wait up to 30 s for a decoder that they have had. That narrows the guarantee that losing a decoder delays no commit, when the voters have lost power too, and is still to be settled. A frame has 11 more bytes.
+- `WAIT FOR LSN` and `max_staleness` fail while a host of the URL is silent. Behind one address, a slow standby sets the replicas' lag, up to 5 s.
+- Voters that start with no leader wait up to 30 s for a decoder that they have had, where they waited 2 s. The guarantees say so. It is the price of narrowing a loss of commits, and is kept.
+- A decoder in an endless loop keeps the slot for ten minutes, where it kept it for seconds. A decoder may need five more connections, which `source check` does not count.
+- With `pgoutput`, the source sends each migrated table once more, which holds back `VACUUM`. While a table starves, nothing is streamed. Of 54 migrations the meter counted 40 as flowing, from 44, since it takes that reading for a copy.
+- Commits wait while a second cursor that does not gain goes first. Near its reserve, a node builds no index.
+- A statement that reads both tables and some parts of the catalog waits about a second. More errors beneath a handler, and a few rare forms, are `0A000`.
 
 ## Searches
 
 All were model-run, by models that wrote none of the code.
 
-| Of | Part | Finds | Caused by our fixes | Still open |
-|---|---|--:|--:|--:|
-| `d86555c7` | The promises, under faults | 5 | | 2 |
-| `d86555c7` | The core behind `pgoutput` | 6 | | 0 |
-| `d86555c7` | Clients | 15 | | 0 |
-| The fixes | Tools, admission and indexes | 5 | 4 | 0 |
-| The fixes | The core | 4 | 2 | 1 |
-| The fixes | Disks and SQL | 6 | 4 | 1 |
+| Of | Finds | Caused by our fixes | Still open |
+|---|--:|--:|--:|
+| `d86555c7`: the promises, `pgoutput` and clients | 26 | | 2 |
+| The first fixes | 15 | 10 | 1 |
+| The later fixes, at `68c2245f` | 7 | 2 | 3, and parts of 2 |
+| The work on speed, mostly at `b60fbcc8` | 2 | 1 | 0 |
 
-The check of promises recorded 12 runs, with 88,850 commits and 288 faults, and found no lost row or wrong answer. Four runs with 100 to 200 open jobs did not catch up in 70 s. It also took the first 38 of the 112 promises
-that the last check had not reached, up to those on exclusions: 23 were kept, 8 kept in part, 6 broken by its finds, and one barely judged.
-
-**No one else has tried** what was merged after `1b3ebde0`: the mends of those last three searches' finds, the counts in the background, the later work on exclusions and old voters, and the fixes of arrays and whole rows.
+The last also judged 102 faults and 45,000 commits, over 50 power cuts on slow disks, and 24,000 random queries, and found no lost row or new wrong answer.
+**No one else has tried** most of what was merged after `b60fbcc8`: the mends for full disks, a hung disk, relays and the window, the second cursor's priority, and the mends of both last searches' finds.
 
 ## Tests that were changed
 
-[760](760-changed-tests-reviewed.md) is an independent, model-run review. It found six laxer tests, of which four are restored. **Two are still laxer:** `a_view_that_is_slow_to_print_gives_way_to_a_migration`, and
-`a_copy_loses_an_excluded_column_that_has_taken_a_dropped_ones_name`. Three tests were changed after they had failed: that of the slow view, the tests of plans, and that of the samples. [761](761-failures-in-whole-runs.md) has the causes,
-which are all by reading. Nobody has reviewed the last form of the latter two, which only wait longer before they assert.
-Three new tests were changed too: one that listed the publication's own comment, an expected failure whose form had been mended, and the set-up of a restored test. Several new tests were not seen failing on the old code, mostly those of open jobs and of exclusions.
-
-Two branches of speed work are still parked in the history, as `45fa12ee` and `0fc529f5`.
+[760](760-changed-tests-reviewed.md) and [861](861-changed-tests-reviewed.md) are independent, model-run reviews. Every laxer test that they found has been restored, though nobody has reviewed the repairs that followed 861.
+Changed after they had failed: the large reports, and three new tests. The migration of a million columns was **narrowed to the physical WAL**. One of a fold had its bound widened, and one of an interrupted count watched the wrong process.
+`syncs > 0` in `held_syncs.rs` cannot fail, and the new test of a slow relay passes on the old code too. Many new tests were not seen failing on the old code, mostly those of short queries, open jobs and full disks.
