@@ -34,5 +34,6 @@ Two are not: the slow view's test takes a cancelled batch too, and the narrowed 
 | | `two_decoders_get_past_a_migration_of_a_million_columns`, with `pgoutput` | PostgreSQL's sender takes minutes over that migration | **The new test was narrowed to the physical WAL.** No smaller case has `pgoutput` |
 | | `status_and_inspect_show_an_open_transaction` | Its primary got a `SIGTERM` from outside the run, very likely one that was meant for an earlier holder of its process id | Nothing |
 | `063be055`, `make test` on an idle machine | None in 3,836 | | |
+| Its programs again, beside other tests, at a load of 70: 3,834 passed, 1 failed | `a_standby_that_follows_the_old_primary_has_received_nothing`, with `pgoutput` | **Not traced.** The decoder gave the standby up as "away or behind", and the test awaits "is on timeline 1". It never counted that standby. Either no answer had been judged within the patience, or a later one is not logged | **Nothing yet. It can fail a whole run** |
 
-The 260 runs of tests that were new in `68c2245f` were repeated four times on five cores of a busy machine, and the 74 that were new in `063be055` at least three times. None failed.
+The 260 runs of tests that were new in `68c2245f` were repeated four times on five cores of a busy machine, and the 74 that were new in `063be055` four times. None failed.

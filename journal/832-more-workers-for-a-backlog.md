@@ -33,3 +33,17 @@ Thousands of rows a second, at half the usual size, from one build in turn with 
 | One `COPY` | 891; 3,260 | 2,391; 2,319 |
 
 `COPY` shows no gain. In the best runs the decoder's reader is the busiest thread of every shape, at 68 to 75%.
+
+## Timed in turn
+
+Shipped builds on an idle machine of 32 cores, behind PostgreSQL 18.7 with the physical WAL. Thousands of rows a second, in all three runs. A limit of time cut off the shapes `copy` and `indexed`.
+
+| Shape | `d86555c7` | `063be055` | The standby, beside `063be055` |
+|---|--:|--:|--:|
+| `small` | 1,391; 1,380; 1,259 | **1,191; 876; 935** | 463; 409; 455 |
+| `wide` | 716; 724; 723 | 1,093; 986; 1,062 | 532; 504; 480 |
+| `jsonb` | 55; 54; 55 | **54; 51; 51** | 59; 59; 54 |
+| `uuid` | 1,094; 1,223; 1,120 | 1,675; 1,364; 1,533 | 477; 436; 446 |
+| `update` | 1,375; 1,089; 1,170 | 1,147; 1,307; 1,257 | 303; 293; 264 |
+
+**Small transactions drain about 30% slower than at `d86555c7`,** and `jsonb` 7%. Neither is traced. The decoder's reader is the busiest thread for small transactions.

@@ -2,6 +2,16 @@
 
 Version 0.2.0, with formats 11, mends bugs and stalls of `d86555c7`. `.ci/run` passed on `063be055`: 3,836 tests in 18 minutes, on an idle machine of 32 cores.
 CI had refused `5b930069` for two failures by chance. [Both were bugs in the product](761-failures-in-whole-runs.md#from-56fcf091-on), and are mended.
+**A second run of `063be055`, on a busy machine, had one failure by chance, which is not mended:** `a_standby_that_follows_the_old_primary_has_received_nothing`.
+
+| Model-written outside cases, on `063be055` | Kept | Runs |
+|---|--:|--:|
+| Wrong answers, lost rows and leaks | 38 of 39 | 3 |
+| Open jobs | 16 of 16 | 3 |
+| Stuck states and budgets | 6 of 11 | 1 |
+| The source and tools | 7 of 14 | 1 |
+
+The thirty-ninth is undecided as written: its replica runs as another user, whom a decoder now refuses without credentials. A copy with `--insecure` was kept on earlier builds.
 
 ## The worst that is open
 
@@ -38,7 +48,7 @@ These are single runs of unshipped builds on a crowded machine, unless a row say
 | Short queries at 1.5 times a standby's rate | Not improved, and partly traced | System calls are 45% |
 | The nodes' processor time at 2,000 commits a second ([841](841-what-a-commit-costs-the-nodes.md)) | Traced, and left | Twice as many groups, which halve the lag |
 | Background work gives way ([831](831-the-appliers-right-of-way.md)) | Tried, and taken back | It made a job's commit later in four runs of four |
-| Every backlog drains at twice a standby's rate ([832](832-more-workers-for-a-backlog.md)) | Large replicas have more workers. `jsonb` is untouched | Three threads limit it equally |
+| Every backlog drains at twice a standby's rate ([832](832-more-workers-for-a-backlog.md)) | Timed in turn: wide rows at 2.1, from 1.4, and `jsonb` at 0.9. **Small transactions fell to 2.1, from 2.8** | Three threads limit `jsonb` equally. The fall is not traced |
 | 80% of a link with 0, 15, 30 and 60 ms of jitter ([813](813-the-window-on-real-links.md)) | 84, 76, 88 and 71% over 20 s. A thin link's p99 misses its target | |
 | 300 jobs of 5,000 savepoints on one machine ([802](802-a-second-cursor-that-does-not-gain.md)) | No copy or refusal, and 156 MiB. Lag was within 0.53 s, but 2.8 s at a restart of both decoders | |
 | A first copy of 50,000 tables with two decoders ([811](811-a-first-copy-of-50000-tables.md)) | 95 s with the physical WAL. `pgoutput` was run to 10,000 | |
@@ -87,4 +97,4 @@ The last also judged 102 faults and 45,000 commits, over 50 power cuts on slow d
 
 [760](760-changed-tests-reviewed.md) and [861](861-changed-tests-reviewed.md) are independent, model-run reviews. Every laxer test that they found has been restored, though nobody has reviewed the repairs that followed 861.
 Changed after they had failed: the large reports, and three new tests. The migration of a million columns was **narrowed to the physical WAL**. One of a fold had its bound widened, and one of an interrupted count watched the wrong process.
-`syncs > 0` in `held_syncs.rs` cannot fail, and the new test of a slow relay passes on the old code too. Many new tests were not seen failing on the old code, mostly those of short queries, open jobs and full disks.
+A tighter bound on a test's readings of the catalog is on an unmerged branch. `syncs > 0` in `held_syncs.rs` cannot fail, and the new test of a slow relay passes on the old code too. Many new tests were not seen failing on the old code, mostly those of short queries, open jobs and full disks.
