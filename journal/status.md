@@ -73,7 +73,7 @@ Short queries and awkward reads have not been timed in turn.
 ## What the fixes cost
 
 - `WAIT FOR LSN` and `max_staleness` fail while a host of the URL is silent. Behind one address, a slow standby sets the replicas' lag, up to 5 s.
-- Voters that start with no leader wait up to 30 s for a decoder that they have had, where they waited 2 s. The guarantees say so. It is the price of narrowing a loss of commits, and is kept.
+- Voters that start with no leader wait up to 30 s for a decoder that they have had, where they waited 2 s. The guarantees say so, which is a weaker promise than "delays no commit" alone. It is the price of narrowing a loss of commits, and is kept.
 - A decoder in an endless loop keeps the slot for ten minutes, where it kept it for seconds. A decoder may need five more connections, which `source check` does not count.
 - With `pgoutput`, the source sends each migrated table once more, which holds back `VACUUM`. While a table starves, nothing is streamed. Of 54 migrations the meter counted 40 as flowing, from 44, since it takes that reading for a copy.
 - Commits wait while a second cursor that does not gain goes first. Near its reserve, a node builds no index.
@@ -98,3 +98,5 @@ The last also judged 102 faults and 45,000 commits, over 50 power cuts on slow d
 [760](760-changed-tests-reviewed.md) and [861](861-changed-tests-reviewed.md) are independent, model-run reviews. Every laxer test that they found has been restored, though nobody has reviewed the repairs that followed 861.
 Changed after they had failed: the large reports, and three new tests. The migration of a million columns was **narrowed to the physical WAL**. One of a fold had its bound widened, and one of an interrupted count watched the wrong process.
 A tighter bound on a test's readings of the catalog is on an unmerged branch. `syncs > 0` in `held_syncs.rs` cannot fail, and the new test of a slow relay passes on the old code too. Many new tests were not seen failing on the old code, mostly those of short queries, open jobs and full disks.
+
+`reports_while_many_jobs_are_folded`, in `store/tests/store/amid_folds.rs`, is a new benchmark under `#[ignore]`, like six older ones. No new test should have that mark, so it has yet to move out of the tests.
