@@ -637,5 +637,5 @@ async fn a_job_that_makes_and_loads_partitions_costs_no_reading_of_the_catalog_f
     trio.decoder.restart().await;
     trio.assert_same("meters").await;
     let taken = readings(&trio) - before;
-    assert!(taken < PARTITIONS * 3 / 2, "{taken} readings");
+    assert!(taken < PARTITIONS, "{taken} readings");
 }
